@@ -44,13 +44,19 @@ pub async fn timer(session: &Session, given: Timer) -> anyhow::Result<()> {
     };
     if let Some(seconds) = given.time {
         client.call(ask::SetTimer { conversation, seconds })?;
-        session.output.note("Others hear of that with your next message to them.");
+        session.output.note("The change goes out at the next sync, or with your next message.");
     }
     let seconds = client.call(ask::GetTimer { conversation })?;
-    let text = seconds.map_or("New messages stay.".to_owned(), |seconds| {
-        format!("New messages disappear after {}.", words::period(seconds))
-    });
-    session.output.result("timer", &json!({ "disappears_after": seconds }), text)
+    let unconfirmed = client.call(ask::IsTimerUnconfirmed { conversation })?;
+    let fate =
+        seconds.map_or("stay".to_owned(), |seconds| format!("disappear after {}", words::period(seconds)));
+    let text = match unconfirmed {
+        true => format!(
+            "Your new messages {fate}. Theirs keep the earlier timer until their device has fetched this change."
+        ),
+        false => format!("New messages {fate}."),
+    };
+    session.output.result("timer", &json!({ "disappears_after": seconds, "unconfirmed": unconfirmed }), text)
 }
 
 pub fn wipe(session: &Session, given: Wipe) -> anyhow::Result<()> {

@@ -3,8 +3,8 @@
 use indicatif::DecimalBytes;
 use jiff::{Timestamp, tz::TimeZone};
 use swarmpost_base::WallTime;
-use swarmpost_client::Error;
 use swarmpost_client::social::{Doubt, FileState, Line, LineState};
+use swarmpost_client::{Error, Kind};
 
 /// A heading, and under it the text. That is indented, so that nothing in it can pass for another message's heading.
 pub fn message(line: &Line, path: Option<&str>) -> String {
@@ -24,6 +24,11 @@ pub fn message(line: &Line, path: Option<&str>) -> String {
         let to = line.group.as_ref().or(line.to_name.as_ref()).or(line.to.as_ref());
         heading += &format!("you to {}  ({})", to.map_or("a group", String::as_str), state(line));
     }
+    heading += match line.kind {
+        Kind::Message => "",
+        Kind::Timer => "  (a change of timer)",
+        Kind::Receipt => "  (a receipt)",
+    };
     heading.extend(line.disappears_after.map(|seconds| format!("  (disappears after {})", period(seconds))));
     heading += if line.urgent { "  URGENT" } else { "" };
     heading += if line.superseded { "  SUPERSEDED: this order no longer stands" } else { "" };

@@ -59,8 +59,8 @@ pub use owner::{forbid_core_dumps, serve_as_owner};
 pub use swarmpost_core::{Call, Founder, Founding, Key, Request, Value, feed, requests};
 pub use swarmpost_engine as engine;
 pub use swarmpost_envelope::{
-    Address, Destination, Identity, Message, PHOTO_FILE_BYTES_MAX, Packed, PhotoError, abort_on_other_panics,
-    holds_location,
+    Address, Destination, Identity, Kind, Message, MessageRef, PHOTO_FILE_BYTES_MAX, Packed, PhotoError,
+    abort_on_other_panics, holds_location,
 };
 pub use swarmpost_mail::{
     DiskBudget, Draft, Dropped, Entry, Error, Event, FREE_BYTES_MIN, Loss, OUTBOX_MESSAGES_MAX, PageSeen,

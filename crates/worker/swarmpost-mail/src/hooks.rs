@@ -72,6 +72,11 @@ impl Feature for People {
         tx.note_written_to(person)
     }
 
+    /// Another device may have sent this note to oneself before.
+    fn written(&self, tx: &Tx, row: Row, _: &PublicKey, _: &Record) -> Result<()> {
+        tx.other_half(row)?.map_or(Ok(()), |received| tx.mark_one_read(received))
+    }
+
     fn emptied(&self, tx: &Tx, conversation: &PublicKey) -> Result<()> {
         social::forget_if_unknown(tx, conversation)
     }

@@ -14,7 +14,7 @@ test("a timer is set on the page, and a message leaves it once it has been read"
   await page.getByLabel("Messages disappear").selectOption("After 1 hour");
   await screenshot("timer");
   await button("Done").click();
-  await page.getByText("New messages disappear 1 hour after they are read.").waitFor();
+  await page.getByText("Your new messages disappear 1 hour after they are read. Theirs keep the earlier").waitFor();
   await write("Route");
   await message("Route").getByText("Saved").waitFor();
   assert.equal(amina.run("fetch")[0].disappears_after, 3600);
@@ -22,6 +22,7 @@ test("a timer is set on the page, and a message leaves it once it has been read"
   amina.run("timer", "Me", "3s");
   amina.run("send", "Me", "Checkpoint", "--wait");
   await message("Checkpoint").getByText("Disappears after 3 seconds").waitFor();
+  await page.getByText("New messages disappear 3 seconds after they are read.", { exact: true }).waitFor();
   await screenshot("disappearing");
   await message("Checkpoint").waitFor({ state: "detached" });
   assert.doesNotMatch(await page.locator("body").innerText(), /Checkpoint/);

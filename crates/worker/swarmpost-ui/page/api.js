@@ -69,6 +69,7 @@ import { shell } from "./shell.js";
  * @property {string | null} inviter Who brought the worker into a group.
  * @property {boolean} blocked
  * @property {number | null} [disappears_after] That of its new messages.
+ * @property {boolean} [timer_unconfirmed] The other person may still be writing under an earlier timer.
  * @property {string | null} [revoked] Whose address this was, before the organisation revoked it.
  * @property {number} unread
  * @property {boolean} urgent

@@ -13,8 +13,11 @@ export function showTimer(open) {
   const { key, group } = open;
   const now = open.disappears_after ?? 0;
   const [choice, banner] = [find("select", "timer"), find("p", "disappearing")];
-  banner.hidden = !now;
-  banner.textContent = `New messages disappear ${period(now)} after they are read.`;
+  const fate = now ? `disappear ${period(now)} after they are read` : "stay";
+  banner.hidden = !now && !open.timer_unconfirmed;
+  banner.textContent = open.timer_unconfirmed
+    ? `Your new messages ${fate}. Theirs keep the earlier timer until their device has fetched this change.`
+    : `New messages ${fate}.`;
   showAll(choice, [...new Set([...CHOICES, now])], (seconds) =>
     make("option", { value: String(seconds) }, seconds ? `After ${period(seconds)}` : "Never"),
   );

@@ -79,6 +79,11 @@ queries!(
         tx.timer(&conversation)
     }
 
+    /// Whether the other person may still be writing under an earlier one.
+    fn IsTimerUnconfirmed(tx: &Tx, conversation: PublicKey) -> Result<bool> {
+        tx.is_timer_unconfirmed(&conversation)
+    }
+
     /// The conversation that a name or an address stands for.
     fn LookUp(tx: &Tx, name: String) -> Result<PublicKey> {
         tx.look_up(&name)

@@ -238,8 +238,6 @@ impl Tx<'_> {
         let row = self.add_now(conversation, &record)?;
         self.add_parts(row, &parts)?;
         self.tell(|feature| feature.written(self, row, conversation, &record))?;
-        // Another device may have sent this note to oneself before.
-        self.other_half(row)?.map_or(Ok(()), |received| self.mark_one_read(received))?;
         if draft.id.is_some() {
             self.remember_sent(row, conversation, &record, true)?;
         }

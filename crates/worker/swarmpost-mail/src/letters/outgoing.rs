@@ -407,6 +407,10 @@ impl Outgoing<'_> {
             if let Some(state @ State::Refused(_)) = self.0.outbox_state(row)? {
                 self.announce(row, state)?;
             }
+            // Nobody is left to read it, and it has no line by which to cancel it.
+            if *refusal == Refusal::Revoked && self.0.is_hidden(row)? {
+                self.0.delete(row)?;
+            }
         }
         Ok(())
     }

@@ -11,7 +11,7 @@ use swarmpost_wire::mail::Refusal;
 use crate::people::contacts::About;
 
 use super::{Addressed, Doubt, InputError, Leaving, Membership, NAME_MOVED};
-use crate::{Entry, Loss, Result, Row, State, Tx};
+use crate::{Entry, Kind, Loss, Result, Row, State, Tx};
 
 /// Counting further would make the list slow, and tell nobody anything.
 const UNREAD_MAX: u32 = 100;
@@ -37,6 +37,8 @@ pub struct Conversation {
     pub inviter: Option<String>,
     /// See [`Tx::timer`].
     pub disappears_after: Option<u32>,
+    /// See [`Tx::is_timer_unconfirmed`].
+    pub timer_unconfirmed: bool,
     /// Whether the person is blocked.
     pub blocked: bool,
     /// Messages after [`Tx::mark_read`], up to 100.
@@ -91,6 +93,9 @@ pub struct Line {
     pub row: Row,
     /// The sender's label for it, or else its ID in hexadecimal. Two senders may use the same label.
     pub id: String,
+    /// Left out for a message. Only the outbox lists the other kinds.
+    #[serde(default, skip_serializing_if = "is_message")]
+    pub kind: Kind,
     /// The sender's address.
     pub from: String,
     /// The sender's name, if they are a contact or a colleague, and there is no `doubt`.
@@ -127,6 +132,10 @@ pub struct Line {
     pub reason: Option<String>,
     /// Its file; or its text, if that is long and not here yet.
     pub file: Option<File>,
+}
+
+fn is_message(kind: &Kind) -> bool {
+    *kind == Kind::Message
 }
 
 /// [`State`], in the words that workers see.
@@ -257,6 +266,7 @@ impl Tx<'_> {
             name: if about.name.is_some() { about.name } else { self.staff().name_of(&Address(key))? },
             revoked: self.staff().former_name(&Address(key))?,
             disappears_after: self.timer(&key)?,
+            timer_unconfirmed: self.is_timer_unconfirmed(&key)?,
             blocked: about.blocked,
             unread,
             last: last.transpose()?,
@@ -312,6 +322,7 @@ impl Tx<'_> {
             file,
             sending_again,
             row: entry.row,
+            kind: entry.message.kind,
             id: entry.message.label.unwrap_or_else(|| HEXLOWER.encode(&entry.id.0)),
             from: self.address_text(&entry.from)?,
             from_name,

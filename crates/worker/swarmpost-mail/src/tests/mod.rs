@@ -41,8 +41,12 @@ struct Device {
 
 impl Device {
     fn new() -> Self {
+        Self::of(Identity::from_seed([1; 32]))
+    }
+
+    fn of(identity: Identity) -> Self {
         let invite = TestNetwork::new(4, 1, 5, 1).invite;
-        let store = Store::in_memory(Identity::from_seed([1; 32]), &invite, &mut Random::seed_from_u64(1));
+        let store = Store::in_memory(identity, &invite, &mut Random::seed_from_u64(1));
         Self { store: store.unwrap(), events: RefCell::default(), wall: Cell::default() }
     }
 

@@ -112,3 +112,60 @@ fn word_that_a_bare_file_waits_starts_no_timer() {
     device.download(Row(1), &parts);
     assert_eq!(device.count_after(1), 0);
 }
+
+/// Gives `to` all that waits in the outbox of `from`.
+fn carry(from: &Device, to: &Device) {
+    let mailbox = to.mailbox();
+    let items = from.with(|tx| {
+        let (out, mut items) = (tx.outgoing(), Vec::new());
+        for place in out.ready_heads(&mailbox, 9)? {
+            let parcel = out.head_parcel(&mailbox, place)?.unwrap();
+            out.mark_saved(&parcel)?;
+            items.push(parcel.item);
+        }
+        Ok(items)
+    });
+    let page =
+        Page { after: to.cursor(), saved_at: vec![WallTime(1); items.len()], items, ..Page::default() };
+    to.with(|tx| tx.incoming().take_page(&mailbox, &page));
+}
+
+#[test]
+fn a_colleague_is_told_of_a_change_at_once_and_it_is_unconfirmed_until_they_write_under_it() {
+    let (ann, bob) = (Device::new(), Device::of(peer()));
+    let [anns, bobs] = [&ann, &bob].map(|it| it.store.identity().address());
+    ann.with(|tx| tx.add_contact("Bob", &bobs));
+    let is_unconfirmed = || ann.with(|tx| tx.conversations())[0].timer_unconfirmed;
+    let answer = || {
+        bob.with(|tx| tx.post(&anns.0, Message::text("hello"), None));
+        carry(&bob, &ann);
+        ann.with(|tx| tx.line(tx.history(&bobs.0, None, 1)?.remove(0))).disappears_after
+    };
+    let mut before = None;
+    for seconds in [Some(60), None] {
+        ann.with(|tx| tx.set_timer(&bobs.0, seconds.unwrap_or(0)));
+        assert_eq!((answer(), is_unconfirmed()), (before, true));
+        carry(&ann, &bob);
+        assert_eq!(
+            bob.with(|tx| Ok((tx.timer(&anns.0)?, tx.is_timer_unconfirmed(&anns.0)?))),
+            (seconds, false)
+        );
+        assert_eq!((answer(), is_unconfirmed()), (seconds, false));
+        before = seconds;
+    }
+    assert_eq!((ann.thread().len(), bob.shown().len()), (4, 0));
+    assert_eq!(bob.with(|tx| Ok((tx.db.messages().count()?, tx.missing_from(&anns)?))), (4, 0));
+}
+
+#[test]
+fn a_stranger_is_not_told_of_a_change_and_a_revoked_contact_is_given_up() {
+    let (device, key) = (Device::new(), peer().address());
+    let waiting = || device.with(|tx| tx.outbox_rows()).len();
+    device.receive(0, &[device.text(1)]);
+    device.with(|tx| tx.set_timer(&key.0, 60));
+    assert_eq!(waiting(), 0);
+    device.with(|tx| tx.add_contact("Bob", &key).and_then(|()| tx.set_timer(&key.0, 0)));
+    let parcels = device.ready();
+    device.with(|tx| tx.outgoing().mark_refused(&key.mailbox(), &parcels, &Refusal::Revoked));
+    assert_eq!((parcels.len(), waiting()), (1, 0));
+}

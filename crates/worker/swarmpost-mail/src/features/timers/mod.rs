@@ -6,6 +6,7 @@ mod listed;
 mod readers;
 mod setters;
 mod shared_setters;
+mod telling;
 
 use std::collections::BTreeSet;
 
@@ -61,8 +62,8 @@ fn subject(row: Row) -> [u8; 8] {
 }
 
 impl Tx<'_> {
-    /// Has a conversation's messages from now on disappear after so many seconds, or with 0 stay. The others hear of
-    /// that with the next one. In a group, it takes an admin.
+    /// Has a conversation's messages from now on disappear after so many seconds, or with 0 stay.
+    /// In a group, it takes an admin.
     pub fn set_timer(&self, conversation: &PublicKey, seconds: u32) -> Result<()> {
         if self.admin_of(conversation)?.is_some() {
             self.groups().check_administered(conversation)?;
@@ -71,7 +72,8 @@ impl Tx<'_> {
         let after = self.timers().in_force(conversation)?.map_or(0, |old| old.set_at + 1);
         let timer = Timer { set_at: after.max(self.wall().0 / 1000), seconds };
         self.timers().put(conversation, timer)?;
-        self.timers().list(conversation, timer)
+        self.timers().list(conversation, timer)?;
+        self.timers().tell(conversation)
     }
 
     /// The seconds after which a conversation's new messages disappear.
