@@ -1,5 +1,6 @@
 """Steps that several stories share."""
 
+import os
 import shutil
 import signal
 import subprocess
@@ -31,13 +32,22 @@ def give_up_all(town: Town) -> None:
         letter.given_up = True
 
 
+def copy_image(source: Path, target: Path) -> None:
+    """A directory node knows a copy by the birth of `progress`, which an image or a link keeps."""
+
+    def copy(old: str, new: str) -> None:
+        (os.link if Path(old).name == "progress" else shutil.copy2)(old, new)
+
+    shutil.copytree(source, target, copy_function=copy)
+
+
 def back_up(fleet: Fleet, nodes: list[Node], name: str) -> None:
     """Pauses them together, as a snapshot of their disks would."""
     for node in nodes:
         node.signal(signal.SIGSTOP)
     for node in nodes:
         shutil.rmtree(backup_of(fleet, node, name), ignore_errors=True)
-        shutil.copytree(node.folder / "data", backup_of(fleet, node, name))
+        copy_image(node.folder / "data", backup_of(fleet, node, name))
     for node in nodes:
         node.signal(signal.SIGCONT)
 
@@ -59,7 +69,7 @@ def wipe(nodes: Iterable[Node]) -> None:
 def roll_back(fleet: Fleet, nodes: list[Node], name: str) -> None:
     wipe(nodes)
     for node in nodes:
-        shutil.copytree(backup_of(fleet, node, name), node.folder / "data")
+        copy_image(backup_of(fleet, node, name), node.folder / "data")
 
 
 def restore_machines(fleet: Fleet, nodes: list[Node], name: str) -> None:

@@ -9,6 +9,7 @@ import shutil
 
 from fleet import swarms
 from linked_kit import linked, settle
+from images import copy_image
 from local_network import CONTROL, ROOT, Node, Worker, each, need, run, verdict
 
 (earlier, later), others = swarms(14)
@@ -35,7 +36,7 @@ def back_up(nodes: list[Node]) -> None:
     for node in nodes:
         node.stop()
     for node in nodes:
-        shutil.copytree(node.folder / "data", ROOT / "backup" / node.folder.name)
+        copy_image(node.folder / "data", ROOT / "backup" / node.folder.name)
         node.start()
     run("network", "status", "--wait", "60s").must()
 
@@ -58,7 +59,7 @@ for node in earlier + later:
 for node in earlier + later:
     shutil.rmtree(node.runtime)
     shutil.rmtree(node.folder / "data")
-    shutil.copytree(ROOT / "backup" / node.folder.name, node.folder / "data")
+    copy_image(ROOT / "backup" / node.folder.name, node.folder / "data")
     node.start()
 run("network", "status", "--wait", "30s")
 codes = [code for codes in each(send, workers, 16) for code in codes]

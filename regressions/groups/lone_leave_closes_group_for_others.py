@@ -8,6 +8,7 @@ close the group for that person without `--close` or a confirmation.
 import shutil
 
 from linked_kit import linked, settle
+from images import copy_image
 from local_network import CONTROL, NET, ROOT, Worker, run, up, verdict
 
 up()
@@ -17,13 +18,13 @@ phone("group", "create", "team", "--wait").must()
 laptop = linked(phone)
 settle(laptop, phone)
 run("local", "down", "--dir", NET).must()
-shutil.copytree(NET / "nodes", ROOT / "backup")
+copy_image(NET / "nodes", ROOT / "backup")
 run("local", "up", "--dir", NET).must()
 if not CONTROL:
     phone("group", "leave", "team", "--wait").must()
 run("local", "down", "--dir", NET).must()
 shutil.rmtree(NET / "nodes")
-shutil.copytree(ROOT / "backup", NET / "nodes")
+copy_image(ROOT / "backup", NET / "nodes")
 run("local", "up", "--dir", NET).must()
 run("network", "new-history", "--yes").must()
 run("network", "status", "--wait", "60s").must()

@@ -5,6 +5,7 @@ Promises: B3, B6. Control: the nodes only lose power."""
 import shutil
 import signal
 
+from images import copy_image
 from local_network import CONTROL, NET, ROOT, Node, Worker, each, need, run, up, verdict, within
 
 
@@ -26,7 +27,7 @@ sender, reader = Worker(), Worker()
 second, texts = reader.restored(), ["before the backup", "read on one device", "unread", "after the restore"]
 need(sender.send(reader.address, texts[0]), "mail does not flow")
 each(lambda node: node.stop(signal.SIGTERM), nodes, len(nodes))
-shutil.copytree(NET / "nodes", ROOT / "backup")
+copy_image(NET / "nodes", ROOT / "backup")
 start()
 need(sender.send(reader.address, texts[1]) and len(reader.fetch()) == 2, "the second message did not come")
 need(sender.send(reader.address, texts[2]), "the third message was not saved")
@@ -35,7 +36,7 @@ for node in nodes:
     shutil.rmtree(node.runtime)
 if not CONTROL:
     shutil.rmtree(NET / "nodes")
-    shutil.copytree(ROOT / "backup", NET / "nodes")
+    copy_image(ROOT / "backup", NET / "nodes")
 start()
 need(sender.send(reader.address, texts[3], 60), "the last message was not saved")
 is_healed = within(30, is_whole)

@@ -102,7 +102,7 @@ ROSTER = [
 ]
 # These decide nothing, or are themselves the recovery from an event.
 OTHERS = {
-    "network": "init find log new-history start-over invite set status sites monitor accept-loss help",
+    "network": "init find log new-history resume start-over invite set status sites monitor accept-loss help",
     "node": "init run list show ok-to-stop ready help",
     "network set": "--dir --timeout --yes --home --json",
 }

@@ -11,6 +11,7 @@ import time
 from pathlib import Path
 
 import local_network as kit
+from images import copy_image
 from local_network import MEMORY, NET, PROGRAM, ROOT, Result
 
 IP = f"127.{random.randrange(64, 127)}.{random.randrange(256)}.{random.randrange(1, 255)}"
@@ -103,12 +104,12 @@ class Machine:
 
     def back_up(self, label="backup", keys=False):
         """docs/operator/nodes.md: leave `keys/` out of backups."""
-        shutil.copytree(self.folder, ROOT / label / self.name, ignore=None if keys else shutil.ignore_patterns("keys"))
+        copy_image(self.folder, ROOT / label / self.name, ignore=None if keys else shutil.ignore_patterns("keys"))
 
     def restore(self, label="backup"):
         self.switch_off(signal.SIGKILL)
         shutil.rmtree(self.folder)
-        shutil.copytree(ROOT / label / self.name, self.folder)
+        copy_image(ROOT / label / self.name, self.folder)
 
     def log(self):
         return (ROOT / f"{self.name}.log").read_text()

@@ -963,6 +963,8 @@ class Faults:
             shutil.rmtree(node.folder / "whole", ignore_errors=True)
             node.signal(SIGSTOP)
             subprocess.run(["cp", "-a", "data", "whole"], cwd=node.folder, check=True)
+            # As an image of the disk, which keeps the time of birth by which a directory node knows a copy.
+            subprocess.run(["ln", "-f", "data/progress", "whole"], cwd=node.folder, capture_output=True)
             node.signal(SIGSTOP if together else SIGCONT)
         [node.signal(SIGCONT) for node in nodes]
         time.sleep(self.draw.uniform(3, 12))

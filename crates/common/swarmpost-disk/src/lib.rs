@@ -29,6 +29,8 @@ pub trait Disk: Send + Sync {
     fn change_stamp(&self, _path: &str) -> io::Result<u64> {
         Ok(0)
     }
+    /// When the file was made, in units of the disk's own, or 0 if it does not keep that. A rename keeps it, and a copy has another.
+    fn birth(&self, path: &str) -> io::Result<u64>;
     /// The sorted names in `folder` (`""` is the root), or none if it is missing.
     fn list(&self, folder: &str) -> io::Result<Vec<String>>;
     /// Replaces `to` with `from` atomically, and creates its folders. A whole folder may be moved to a name that is free.
@@ -78,12 +80,22 @@ impl dyn Disk {
     /// Replaces a small file so that a power cut leaves the old bytes or the new. Blocks.
     pub fn replace(&self, path: &str, bytes: &[u8]) -> io::Result<()> {
         let draft = format!("{path}.new");
+        self.put_in_place(&*self.create(&draft)?, &draft, path, bytes)
+    }
+
+    /// As `replace`, with bytes that name the new file's [`Disk::birth`]. A reader can then tell a copy from the original.
+    pub fn replace_with_birth(&self, path: &str, bytes: impl FnOnce(u64) -> Vec<u8>) -> io::Result<()> {
+        let draft = format!("{path}.new");
         let file = self.create(&draft)?;
+        self.put_in_place(&*file, &draft, path, &bytes(self.birth(&draft)?))
+    }
+
+    fn put_in_place(&self, file: &dyn File, draft: &str, path: &str, bytes: &[u8]) -> io::Result<()> {
         for offset in (0..bytes.len().max(1)).step_by(WRITE_BYTES_MAX) {
             file.write_at(&bytes[offset..bytes.len().min(offset + WRITE_BYTES_MAX)], offset as u64)?;
         }
         file.sync()?;
-        self.rename(&draft, path)?;
+        self.rename(draft, path)?;
         self.sync_folder(folder_of(path))
     }
 }

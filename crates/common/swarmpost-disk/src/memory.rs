@@ -36,6 +36,8 @@ struct Device {
 struct Tree {
     files: BTreeMap<u64, Contents>,
     last_file: u64,
+    /// See [`MemoryDisk::copy_of_files`].
+    times_copied: u64,
     /// Counts writes, and so stands in for the time.
     clock: u64,
     names: BTreeMap<String, u64>,
@@ -191,6 +193,13 @@ impl MemoryDisk {
         Self(Arc::new(Mutex::new(Device { tree: self.lock().tree.clone(), ..Device::default() })))
     }
 
+    /// As [`MemoryDisk::copy`], which is an image of the disk, but every file is born anew.
+    pub fn copy_of_files(&self) -> Self {
+        let copy = self.copy();
+        copy.lock().tree.times_copied += 1;
+        copy
+    }
+
     /// Rolls back to what `backup` has synced. Open files stop working.
     pub fn restore(&self, backup: &Self) {
         let tree = backup.lock().tree.clone();
@@ -230,6 +239,11 @@ impl Disk for MemoryDisk {
         tree.files.insert(file, Contents { changed_at: tree.clock, ..Contents::default() });
         tree.change_name(NameChange { removed: None, added: Some((path.into(), file)) });
         Ok(self.handle(&device, file))
+    }
+
+    fn birth(&self, path: &str) -> io::Result<u64> {
+        let tree = &self.lock().tree;
+        tree.find(path).map(|file| tree.times_copied << 40 | file)
     }
 
     fn change_stamp(&self, path: &str) -> io::Result<u64> {

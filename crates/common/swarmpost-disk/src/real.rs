@@ -50,6 +50,14 @@ impl Disk for RealDisk {
         Ok(fs::metadata(&path).map_err(naming(&path))?.len())
     }
 
+    fn birth(&self, path: &str) -> io::Result<u64> {
+        let path = self.root.join(path);
+        let born = fs::metadata(&path).map_err(naming(&path))?.created().ok();
+        Ok(born
+            .and_then(|time| time.duration_since(std::time::UNIX_EPOCH).ok())
+            .map_or(0, |since| since.as_nanos() as u64))
+    }
+
     fn change_stamp(&self, path: &str) -> io::Result<u64> {
         let path = self.root.join(path);
         let file = fs::metadata(&path).map_err(naming(&path))?;

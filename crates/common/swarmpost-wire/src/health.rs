@@ -76,6 +76,8 @@ pub enum Wait {
     Voters(Vec<NodeId>),
     /// The signers have yet to say that the shard has not moved.
     Confirmation,
+    /// Too few signers could tell if it had been restored, since their own files are copies or new.
+    Operator,
     /// These voters' tombstones stand in the way of an election.
     Tombstones(Vec<NodeId>),
     /// A new history needs this many members.
@@ -134,6 +136,10 @@ impl fmt::Display for Wait {
             Self::Confirmation => f.write_str(
                 "too few voters are current; waiting for most of the directory's nodes to say that the shard has \
                  not moved: start them, or declare them lost",
+            ),
+            Self::Operator => f.write_str(
+                "the directory's files are copies, or new, so this may be a backup. Start any directory node that is off. \
+                 After a restore, run `swarmpost network new-history`; after only a move, `swarmpost network resume`",
             ),
             Self::Tombstones(buried) => write!(
                 f,

@@ -112,6 +112,8 @@ pub enum Control {
     Doubts(BTreeSet<NodeId>),
     /// The answer, which is sent at once and again when it changes.
     Silent(Silence),
+    /// Between the directory's nodes, after `Record`.
+    Witnessed(Witnessed),
 }
 
 /// See [`Control::Hindrances`].
@@ -167,6 +169,17 @@ pub enum Call {
     MembersLost(u64, Vec<NodeId>),
 }
 
+/// The shards for which the sender's record of progress is evidence.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Witnessed {
+    /// That of the sender's network.
+    pub version: u64,
+    /// Seen to serve, or let go on by the operator, since the directory's processes were last all stopped.
+    pub live: BTreeSet<ShardId>,
+    /// Known only from files that are the originals.
+    pub stored: BTreeSet<ShardId>,
+}
+
 /// What one signer knows that a swarm on old disks might not.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Confirmation {
@@ -174,6 +187,8 @@ pub struct Confirmation {
     pub update: Option<Bytes>,
     /// Of the caller's shards.
     pub progress: Progress,
+    /// Those of them for which that is no evidence, since the signer's files are copies or new.
+    pub unwitnessed: BTreeSet<ShardId>,
     /// Signers that the operator has declared lost, while there was no leader to put that in a map.
     pub lost: Vec<NodeId>,
 }

@@ -45,11 +45,15 @@ impl<R: Role> Agent<R> {
             },
             // One that has lost its map does not know where shards are.
             Ok(Call::Confirm(theirs)) => match self.network.node_with(caller) {
-                Some(node) if !self.network.map.shards.is_empty() => encode_call(&Confirmation {
-                    update: (theirs < version).then(|| self.network.update_for_node(theirs)),
-                    progress: self.progress.of_member(&self.network, node),
-                    lost: self.role.as_ref().map(R::told_lost).unwrap_or_default(),
-                }),
+                Some(node) if !self.network.map.shards.is_empty() => {
+                    let (progress, unwitnessed) = self.progress.of_member(&self.network, node);
+                    encode_call(&Confirmation {
+                        update: (theirs < version).then(|| self.network.update_for_node(theirs)),
+                        progress,
+                        unwitnessed,
+                        lost: self.role.as_ref().map(R::told_lost).unwrap_or_default(),
+                    })
+                }
                 _ => Bytes::new(),
             },
             Ok(Call::SignersLost(newest)) if caller == self.operator() => {

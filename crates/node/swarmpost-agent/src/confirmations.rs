@@ -2,14 +2,16 @@
 //!
 //! Any newer map was signed by a majority, so one of a majority knows of it. They need no leader to say so. If a majority
 //! is gone for good, the operator says so to those that are left, and their word must do. If none is left, the operator's must.
+//!
+//! A signer whose own files may be from a backup knows nothing of that, so each shard also needs as many signers who are its witnesses.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::{cmp::Reverse, io, time::Duration};
 
 use bytes::Bytes;
 use swarmpost_base::{Moment, NodeId, Now, ShardId};
-use swarmpost_service::{Action, CallId, Role};
-use swarmpost_wire::report::{Call, Confirmation, Progress, Reached, decode_call, encode_call};
+use swarmpost_service::{Action, CallId, Confirmed, Role};
+use swarmpost_wire::report::{Call, Confirmation, Reached, decode_call, encode_call};
 
 use crate::{Agent, NEVER};
 
@@ -24,7 +26,7 @@ pub(crate) struct Confirmations {
     calls: u64,
     open: BTreeMap<CallId, Question>,
     /// When each signer was asked the last question that it answered, and what it said.
-    answers: BTreeMap<NodeId, (Moment, Progress, Vec<NodeId>)>,
+    answers: BTreeMap<NodeId, (Moment, Confirmation)>,
     /// When the operator last said that every signer is lost. Like an answer, it holds for the members that ran by then.
     operators_word: Option<Moment>,
     next_round: Moment,
@@ -89,14 +91,12 @@ impl<R: Role> Agent<R> {
         out: &mut Vec<Action>,
     ) {
         let Some(question) = self.confirmations.open.remove(&call) else { return };
-        let Ok(Ok(Confirmation { update, progress, lost })) = answer.map(|answer| decode_call(&answer))
-        else {
-            return;
-        };
+        let Ok(Ok(mut answer)) = answer.map(|answer| decode_call::<Confirmation>(&answer)) else { return };
         let answers = &self.confirmations.answers;
         let is_latest = answers.get(&question.signer).is_none_or(|(known, ..)| *known <= question.asked_at);
-        if update.is_none_or(|update| self.update(now, &update, true, out).is_ok()) && is_latest {
-            self.confirmations.answers.insert(question.signer, (question.asked_at, progress, lost));
+        if answer.update.take().is_none_or(|update| self.update(now, &update, true, out).is_ok()) && is_latest
+        {
+            self.confirmations.answers.insert(question.signer, (question.asked_at, answer));
             self.pass_confirmation_on();
         }
     }
@@ -115,7 +115,7 @@ impl<R: Role> Agent<R> {
         let mut answers =
             Vec::from_iter(signers.filter_map(|signer| self.confirmations.answers.get(&signer)));
         let mut reached = BTreeMap::<ShardId, Reached>::new();
-        for (_, progress, _) in &answers {
+        for (_, Confirmation { progress, .. }) in &answers {
             if progress.history_start == self.network.map.about.last_restore() {
                 for (shard, said) in &progress.shards {
                     reached.entry(*shard).and_modify(|known| *known = *said.max(known)).or_insert(*said);
@@ -124,12 +124,22 @@ impl<R: Role> Agent<R> {
         }
         // Signers that an older answer called lost may have come back since.
         answers.sort_by_key(|(asked_at, ..)| Reverse(*asked_at));
-        let mut left: Vec<_> = self.network.signing_nodes().collect();
-        let last_needed = answers.into_iter().zip(1..).find(|((.., lost), count)| {
-            left.retain(|signer| !lost.contains(signer));
-            *count >= self.network.signers().majority().min(left.len())
+        let confirmed_at = |counts: &dyn Fn(&Confirmation) -> bool| {
+            let (mut left, mut count) = (Vec::from_iter(self.network.signing_nodes()), 0);
+            let last_needed = answers.iter().find(|(_, answer)| {
+                left.retain(|signer| !answer.lost.contains(signer));
+                count += usize::from(counts(answer));
+                count >= self.network.signers().majority().min(left.len()).max(1)
+            });
+            last_needed.map(|(asked_at, _)| *asked_at).max(self.confirmations.operators_word)
+        };
+        let doubted =
+            BTreeSet::from_iter(answers.iter().flat_map(|(_, answer)| &answer.unwitnessed).copied());
+        let witnessed_at = |shard| (shard, confirmed_at(&|answer| !answer.unwitnessed.contains(&shard)));
+        role.map_confirmed(Confirmed {
+            at: confirmed_at(&|_| true),
+            reached,
+            witnessed_at: doubted.into_iter().map(witnessed_at).collect(),
         });
-        let asked_at = last_needed.map(|((asked_at, ..), _)| *asked_at);
-        role.map_confirmed(asked_at.max(self.confirmations.operators_word), &reached);
     }
 }

@@ -18,6 +18,7 @@ mod progress;
 mod proofs;
 mod reporting;
 mod soundings;
+mod witnessing;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::{io, rc::Rc, sync::Arc};
@@ -263,6 +264,7 @@ impl<R: Role> Agent<R> {
             Control::Record(progress, times) if self.my_role == Some(NodeRole::Directory) => {
                 self.progress.hear(now.wall, &self.network, from, progress, &times)
             }
+            Control::Witnessed(witnessed) if from_directory => self.progress.witnessing.hear(from, witnessed),
             Control::ReachedIn(names) if self.my_role == Some(NodeRole::Directory) => {
                 self.progress.hear_epochs(&self.network, from, names)
             }
@@ -399,8 +401,8 @@ impl<R: Role> Service for Agent<R> {
                 if self.is_link_awaited(peer) {
                     self.liaison.report_now(now.moment);
                 }
-                if self.is_directory(peer) {
-                    self.progress.all().iter().for_each(|frame| send(out, peer, frame));
+                if self.is_directory(peer) && self.my_role == Some(NodeRole::Directory) {
+                    self.progress.all(&self.network).iter().for_each(|frame| send(out, peer, frame));
                 }
                 self.pass_to_role(now, event, out);
             }

@@ -2,7 +2,8 @@
 //!
 //! It changes with every message, so it is kept outside the directory's log. Each node stores all that it has heard.
 
-use std::{collections::BTreeMap, io, mem, time::Duration};
+use std::collections::{BTreeMap, BTreeSet};
+use std::{io, mem, time::Duration};
 
 use bytes::Bytes;
 use swarmpost_base::{Moment, NetworkId, NodeId, ShardId, WallTime, codec};
@@ -11,15 +12,20 @@ use swarmpost_map::{EpochName, Epochs, History, Network, NodeRole};
 use swarmpost_service::{Action, Disks, JobId};
 use swarmpost_wire::report::{Control, Progress, Reached};
 
+use crate::witnessing::{Witnessing, all_shards};
 use crate::{NEVER, send};
 
 const FILE: &str = "progress";
-const VERSION: u8 = 3;
+const VERSION: u8 = 4;
+/// Releases 0.5.0 and 0.6.0 did not note the file's birth.
+const BIRTHLESS_VERSION: u8 = 3;
 /// Release 0.4.0 kept no epochs.
 const NAMELESS_VERSION: u8 = 2;
 /// Builds between 0.3.0 and 0.4.0 kept no times.
 const TIMELESS_VERSION: u8 = 1;
+const BIRTHS_LEVEL: u32 = 8;
 const WRITE_GAP: Duration = Duration::from_secs(1);
+const GROWTH_GAP: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub(crate) struct ProgressRecord {
@@ -30,7 +36,10 @@ pub(crate) struct ProgressRecord {
     epochs: BTreeMap<ShardId, EpochName>,
     /// What has come from storage nodes since the last flush, for the other directory nodes.
     news: Progress,
+    pub witnessing: Witnessing,
     is_stale: bool,
+    /// Whether the other directory nodes have yet to hear that it witnesses more.
+    is_untold: bool,
     writing: Option<JobId>,
     next_write: Moment,
     /// No time in `heard_at` is later, once it has been looked through.
@@ -41,22 +50,40 @@ impl ProgressRecord {
     /// A file that cannot be read says nothing. The other nodes have it too.
     pub fn load(disks: &Disks, network: &Network) -> Self {
         let bytes = disks.data.read(FILE).ok().flatten().unwrap_or_default();
-        let own =
-            without_checksum(&bytes).and_then(Self::decode).filter(|(id, _)| *id == network.map.network_id());
-        own.map(|(_, record)| record).unwrap_or_default()
+        let own = without_checksum(&bytes)
+            .and_then(Self::decode)
+            .filter(|(id, ..)| *id == network.map.network_id());
+        let (_, birth, mut record) = own.unwrap_or_default();
+        // An earlier release's files cannot be told from copies, and its first releases kept no such file.
+        let is_older =
+            network.roster.policy.feature_level < BIRTHS_LEVEL || birth.is_none() && !record.is_empty();
+        if birth.is_none() && is_older {
+            (record.witnessing, record.is_stale) =
+                (Witnessing::of(all_shards(network).collect()), !network.map.shards.is_empty());
+        } else if birth.is_some() && birth != disks.data.birth(FILE).ok() {
+            tracing::warn!("the data folder is a copy, so this node vouches for no swarm that has rebooted");
+            record.witnessing = Witnessing::default();
+        }
+        record
     }
 
-    fn decode(bytes: &[u8]) -> Option<(NetworkId, Self)> {
-        let (mut record, id) = (Self::default(), &mut NetworkId::default());
-        let Self { known, heard_at, epochs, .. } = &mut record;
+    fn decode(bytes: &[u8]) -> Option<(NetworkId, Option<u64>, Self)> {
+        let (mut record, id, birth) = (Self::default(), &mut NetworkId::default(), &mut None);
+        let Self { known, heard_at, epochs, witnessing, .. } = &mut record;
         match *bytes.first()? {
             TIMELESS_VERSION => (*id, *known) = codec::decode_versioned(TIMELESS_VERSION, bytes).ok()?,
             NAMELESS_VERSION => {
                 (*id, *known, *heard_at) = codec::decode_versioned(NAMELESS_VERSION, bytes).ok()?
             }
-            _ => (*id, *known, *heard_at, *epochs) = codec::decode_versioned(VERSION, bytes).ok()?,
+            BIRTHLESS_VERSION => {
+                (*id, *known, *heard_at, *epochs) = codec::decode_versioned(BIRTHLESS_VERSION, bytes).ok()?
+            }
+            _ => {
+                (*birth, (*id, *known, *heard_at, *epochs, witnessing.shards)) =
+                    codec::decode_versioned(VERSION, bytes).ok()?
+            }
         }
-        Some((*id, record))
+        Some((*id, *birth, record))
     }
 
     /// Whether `later` gives up a shard's history that went on after that. The directory has been restored since, and the shard
@@ -84,8 +111,10 @@ impl ProgressRecord {
     }
 
     /// All of it, for another directory node.
-    pub fn all(&self) -> Vec<Control> {
-        self.frames(self.known.clone())
+    pub fn all(&self, network: &Network) -> Vec<Control> {
+        let mut frames = self.frames(self.known.clone());
+        frames.push(Control::Witnessed(self.witnessing.told(network)));
+        frames
     }
 
     fn frames(&self, progress: Progress) -> Vec<Control> {
@@ -101,8 +130,8 @@ impl ProgressRecord {
         [Control::Record(progress, times)].into_iter().chain(names).collect()
     }
 
-    /// Of the shards that `node` may have a copy of.
-    pub fn of_member(&self, network: &Network, node: NodeId) -> Progress {
+    /// Of the shards that `node` may have a copy of, and all those for which this record is no evidence.
+    pub fn of_member(&mut self, network: &Network, node: NodeId) -> (Progress, BTreeSet<ShardId>) {
         let mut progress = self.known.clone();
         progress.shards.retain(|shard, _| {
             network
@@ -111,7 +140,8 @@ impl ProgressRecord {
                 .get(shard.0 as usize)
                 .is_some_and(|plan| plan.members().any(|member| member == node))
         });
-        progress
+        self.witnessing.review(network);
+        (progress, all_shards(network).filter(|shard| !self.witnessing.shards.contains(shard)).collect())
     }
 
     /// What another directory node passes on may be from a backup, so only its `times` say when that was.
@@ -133,7 +163,13 @@ impl ProgressRecord {
         }
         let is_relayed = is_directory(network, from);
         for (shard, reached) in shards {
-            if is_believed(network, from, shard, reached) && self.known.shards.get(&shard) < Some(&reached) {
+            if !is_believed(network, from, shard, reached) {
+                continue;
+            }
+            if !is_relayed {
+                self.witnessing.see(shard);
+            }
+            if self.known.shards.get(&shard) < Some(&reached) {
                 let last = self.known.shards.insert(shard, reached);
                 if last.is_none_or(|last| (last.history, last.term) != (reached.history, reached.term)) {
                     self.epochs.remove(&shard);
@@ -190,6 +226,21 @@ impl ProgressRecord {
         last_job: &mut JobId,
         out: &mut Vec<Action>,
     ) -> Moment {
+        if !me.is_some_and(|me| is_directory(network, me)) {
+            return NEVER;
+        }
+        self.witnessing.review(network);
+        if self.witnessing.take_growth() {
+            // A power cut must not find a founding, or the operator's word, unstored for long.
+            (self.is_stale, self.is_untold, self.next_write) =
+                (true, true, self.next_write.min(now + GROWTH_GAP));
+        }
+        if self.is_untold && now >= self.next_write {
+            self.is_untold = false;
+            let others = network.roster.with_role(NodeRole::Directory).filter(|(node, _)| Some(*node) != me);
+            let frames = self.all(network);
+            others.for_each(|(node, _)| frames.iter().for_each(|frame| send(out, node, frame)));
+        }
         if !self.news.shards.is_empty() {
             let news = Progress { shards: mem::take(&mut self.news.shards), ..self.news };
             for frame in self.frames(news) {
@@ -205,13 +256,21 @@ impl ProgressRecord {
         if now < self.next_write {
             return self.next_write;
         }
-        let bytes = with_checksum(codec::encode_versioned(
-            VERSION,
-            &(network.map.network_id(), &self.known, &self.heard_at, &self.epochs),
+        let content = codec::encode(&(
+            network.map.network_id(),
+            &self.known,
+            &self.heard_at,
+            &self.epochs,
+            &self.witnessing.shards,
         ));
+        let bytes =
+            move |birth| with_checksum([codec::encode_versioned(VERSION, &Some(birth)), content].concat());
         let disk = disks.data.clone();
         last_job.0 += 1;
-        out.push(Action::Job(*last_job, Box::new(move || disk.replace(FILE, &bytes).map(|()| Bytes::new()))));
+        out.push(Action::Job(
+            *last_job,
+            Box::new(move || disk.replace_with_birth(FILE, bytes).map(|()| Bytes::new())),
+        ));
         (self.writing, self.is_stale, self.next_write) = (Some(*last_job), false, now + WRITE_GAP);
         NEVER
     }
@@ -245,7 +304,7 @@ fn a_record_without_epochs_is_read_whole() {
     let shards = BTreeMap::from([(ShardId(3), Reached { history: 0, term: 7, index: 90 })]);
     let (known, times) = (Progress { history_start: 5, shards }, BTreeMap::from([(ShardId(3), WallTime(9))]));
     let bytes = codec::encode_versioned(NAMELESS_VERSION, &(NetworkId::default(), &known, &times));
-    let (_, record) = ProgressRecord::decode(&bytes).unwrap();
+    let (.., record) = ProgressRecord::decode(&bytes).unwrap();
     assert_eq!((record.known, record.heard_at), (known, times));
 }
 
@@ -253,7 +312,7 @@ fn a_record_without_epochs_is_read_whole() {
 fn a_record_without_times_is_read_whole() {
     let shards = BTreeMap::from([(ShardId(3), Reached { history: 0, term: 7, index: 90 })]);
     let (id, known) = (NetworkId::default(), Progress { history_start: 5, shards });
-    let (_, record) =
+    let (.., record) =
         ProgressRecord::decode(&codec::encode_versioned(TIMELESS_VERSION, &(id, &known))).unwrap();
     assert_eq!(record.known, known);
 }

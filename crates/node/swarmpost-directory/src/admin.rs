@@ -78,6 +78,8 @@ pub enum Request {
     /// Begins a new history of maps, which holders of lost maps then follow. The operator has seen this version, which fast
     /// clocks may have numbered.
     NewHistory(u64, History),
+    /// Says that the nodes' files were only moved, so that shards may go on though the directory's files are copies.
+    Resume,
     /// Answered by [`Response::Facts`].
     Facts {
         /// The digest of the caller's own.

@@ -8,9 +8,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use swarmpost_base::{Extras, Moment, NodeId, PublicKey, ShardId};
 use swarmpost_facts::Fact;
-use swarmpost_map::{Epochs, Expiry, Founder};
+use swarmpost_map::{Epochs, Expiry, Founder, NodeRole, NodeState};
 use swarmpost_service::{Action, CallId, Context};
-use swarmpost_wire::report::{Control, Hindrances, NodeReport, Order, RoundTrips, encode_call};
+use swarmpost_wire::report::{Control, Hindrances, NodeReport, Order, RoundTrips, Witnessed, encode_call};
 
 use crate::admin::{self, Answer, FactsPage, NOT_THE_OPERATOR, Request, Response, Status};
 use crate::comparison::Comparisons;
@@ -98,6 +98,23 @@ fn shuts_out(request: &Request) -> bool {
         Request::Merge(facts) => any_does(facts),
         _ => false,
     }
+}
+
+/// Whether the request says what became of the whole network. A directory node that is off may know better.
+fn speaks_for_all(request: &Request) -> bool {
+    matches!(request, Request::NewHistory(..) | Request::Resume)
+}
+
+/// Tells every directory node which shards the operator has let go on, by a request that is now in force.
+fn pass_on_word(cx: &mut Context<'_>, request: &Request) {
+    let live = match request {
+        Request::AcceptLoss(shards) => shards.iter().copied().collect(),
+        _ if speaks_for_all(request) => (0..cx.network.map.shards.len() as u32).map(ShardId).collect(),
+        _ => return,
+    };
+    let word =
+        Control::Witnessed(Witnessed { version: cx.network.version, live, stored: BTreeSet::new() }).frame();
+    cx.network.roster.with_role(NodeRole::Directory).for_each(|(node, _)| cx.send(node, word.clone()));
 }
 
 impl Office {
@@ -396,7 +413,10 @@ impl Office {
                 .filter(|_| shuts_out(&waiting.asked.request))
                 .map(|(version, _)| self.fleet.behind(&cx.network.roster, *version));
             let reply = match (signed, behind.filter(|behind| !behind.is_empty())) {
-                (Some((_, response)), None) => Answer::Good(response.clone()),
+                (Some((_, response)), None) => {
+                    pass_on_word(cx, &waiting.asked.request);
+                    Answer::Good(response.clone())
+                }
                 _ if !is_late => return true,
                 (_, Some(behind)) => {
                     Answer::NotYet(format!("the change is signed, but not yet taken up by {}", some(behind)))
@@ -436,10 +456,24 @@ impl Office {
             granted.is_err_and(|reason| reason == STILL_HEARD)
         });
         draft.enforce(state.network.signers(), &self.fleet);
+        let expected =
+            draft.roster.with_role(NodeRole::Directory).filter(|(_, it)| it.state != NodeState::Lost);
+        let away = Vec::from_iter(expected.map(|(node, _)| node).filter(|&node| !self.fleet.is_up(node)));
         let mut responses = Vec::new();
         self.requests.retain(|waiting| {
             if waiting.granted.is_some() {
                 return true;
+            }
+            if speaks_for_all(&waiting.asked.request) && !away.is_empty() {
+                let is_late = waiting.deadline - cx.now.moment < REQUEST_WAIT / 2;
+                if is_late {
+                    let reason = format!(
+                        "it has not heard from {}, which may have later sign-outs than a backup. Start them, or run `swarmpost node declare-lost`",
+                        some(&away)
+                    );
+                    answer(cx, waiting.asked.call, &Answer::NotYet(reason));
+                }
+                return !is_late;
             }
             let granted = match draft.map.about.operator {
                 // The key was replaced while this request waited.

@@ -463,8 +463,8 @@ impl Role for Member {
         self.shards.replicas.doubts_plans()
     }
 
-    fn map_confirmed(&mut self, asked_at: Option<Moment>, reached: &BTreeMap<ShardId, Reached>) {
-        self.shards.replicas.confirm_plans(asked_at, reached);
+    fn map_confirmed(&mut self, confirmed: swarmpost_service::Confirmed) {
+        self.shards.replicas.confirm_plans(confirmed);
     }
 
     fn map_is_secondhand(&mut self, is_secondhand: bool) {

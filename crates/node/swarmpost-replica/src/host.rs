@@ -18,8 +18,8 @@ use bytes::Bytes;
 use rand::RngExt;
 use swarmpost_base::{Moment, NodeId, Now, Random};
 use swarmpost_disk::Disk;
-use swarmpost_service::{Action, Event, Job, JobId};
-use swarmpost_wire::{peer::PeerFrame, report::Reached};
+use swarmpost_service::{Action, Confirmed, Event, Job, JobId};
+use swarmpost_wire::peer::PeerFrame;
 
 use crate::group::ShardCopy;
 use crate::node::{Node, Totals};
@@ -105,8 +105,7 @@ impl Replicas {
                 hosts: BTreeMap::new(),
                 sites: BTreeMap::new(),
                 first_term: None,
-                confirmed_at: Some(Moment(u64::MAX)),
-                reached: BTreeMap::new(),
+                confirmed: Confirmed { at: Some(Moment(u64::MAX)), ..Confirmed::default() },
                 watermarks,
                 stutter: Default::default(),
                 totals,
@@ -340,9 +339,9 @@ impl Replicas {
     /// Says when the directory was asked, if it ever has confirmed the plans, and how far it knows the groups to have got.
     ///
     /// An owner that never calls this has its plans taken on trust.
-    pub fn confirm_plans(&mut self, asked_at: Option<Moment>, reached: &BTreeMap<GroupId, Reached>) {
-        if (asked_at, reached) != (self.node.confirmed_at, &self.node.reached) {
-            (self.node.confirmed_at, self.node.reached) = (asked_at, reached.clone());
+    pub fn confirm_plans(&mut self, confirmed: Confirmed) {
+        if confirmed != self.node.confirmed {
+            self.node.confirmed = confirmed;
             self.doubts_plans = false;
             self.each_group(ShardCopy::plan_confirmed);
         }

@@ -3,13 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use swarmpost_base::{Moment, NodeId, Random};
-use swarmpost_wire::report::Reached;
+use swarmpost_service::Confirmed;
 
 use crate::peers::Peers;
 use crate::reserve_file::ReserveFile;
 use crate::stutter::Stutter;
 use crate::watermark::Watermarks;
-use crate::{GroupId, History, Plan, Settings};
+use crate::{History, Plan, Settings};
 
 /// What all the groups of one node share.
 pub struct Node {
@@ -27,10 +27,8 @@ pub struct Node {
     pub sites: BTreeMap<NodeId, u32>,
     /// No leader keeps a lower term, since the plans' history began. `None` if they have none, and name none of a group's.
     pub first_term: Option<u64>,
-    /// When the directory was asked the question to which it last answered that the plans stand.
-    pub confirmed_at: Option<Moment>,
-    /// How far it then said that each group had got.
-    pub reached: BTreeMap<GroupId, Reached>,
+    /// What the directory last answered.
+    pub confirmed: Confirmed,
     pub watermarks: Watermarks,
     pub reserve_file: ReserveFile,
     pub stutter: Stutter,
@@ -64,15 +62,15 @@ impl Node {
         node == self.settings.me || self.peers.live(now, node).is_some_and(|header| header.echo != 0)
     }
 
-    /// Whether the plans have been confirmed since `node` came. Its disk was put in before that, so any move that it has
+    /// Whether a confirmation of the time `at` came after `node`. Its disk was put in before that, so any move that it has
     /// forgotten was over by then.
-    pub fn is_confirmed(&self, now: Moment, node: NodeId) -> bool {
+    pub fn is_confirmed(&self, now: Moment, node: NodeId, at: Option<Moment>) -> bool {
         let came_at = if node == self.settings.me {
             None
         } else {
             Some(self.peers.live_since(now, node).unwrap_or(now))
         };
-        self.confirmed_at.is_some() && came_at <= self.confirmed_at
+        at.is_some() && came_at <= at
     }
 
     /// Whether `history` is later than any that `plan` knows of.

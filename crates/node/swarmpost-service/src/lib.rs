@@ -19,7 +19,7 @@ use swarmpost_wire::peer::{Channel, PeerFrame};
 use swarmpost_wire::report::RoleReport;
 
 pub use job::Running;
-pub use role::{Context, Role};
+pub use role::{Confirmed, Context, Role};
 pub use stalls::{STALL_MAX, Stopwatch, stall_limit};
 
 /// A whole node's logic.

@@ -24,8 +24,8 @@ pub trait Role {
     fn doubts_map(&self) -> bool {
         false
     }
-    /// A majority of the signers, asked at `asked_at` or later, knew of no newer map, and of shards that had got so far.
-    fn map_confirmed(&mut self, _asked_at: Option<Moment>, _reached: &BTreeMap<ShardId, Reached>) {}
+    /// Takes what the signers have answered.
+    fn map_confirmed(&mut self, _confirmed: Confirmed) {}
     /// Whether the directory has yet to show that it has this map.
     fn map_is_secondhand(&mut self, _is_secondhand: bool) {}
     /// The directory nodes that the operator has told it are lost, and that no map calls so yet.
@@ -96,4 +96,15 @@ impl Context<'_> {
     pub fn start_job<T: Send + 'static>(&mut self, work: impl FnOnce() -> T + Send + 'static) -> Running<T> {
         Running::start(self.last_job, self.out, work)
     }
+}
+
+/// What the signers have told a storage node whose swarm may be on old disks.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Confirmed {
+    /// A majority of them, asked then or later, knew of no newer map.
+    pub at: Option<Moment>,
+    /// How far they knew shards to have got.
+    pub reached: BTreeMap<ShardId, Reached>,
+    /// For each shard of which some signer is no witness: as `at`, counting only those who are.
+    pub witnessed_at: BTreeMap<ShardId, Option<Moment>>,
 }

@@ -88,6 +88,12 @@ pub enum NetworkCommand {
         #[arg(long)]
         yes: bool,
     },
+    /// After copying every node's files to another place, with nothing lost, let the swarms go on
+    Resume {
+        /// Go ahead
+        #[arg(long)]
+        yes: bool,
+    },
     /// After every node has lost its data, begin again with the same nodes and invites, and no mail
     StartOver {
         /// Go ahead
@@ -232,6 +238,9 @@ async fn run_network(folder: &Folder, command: NetworkCommand, output: Output) -
         NetworkCommand::Log => log::list(folder.open(output).await?, output).await,
         NetworkCommand::NewHistory { yes } => {
             recovery::new_history(folder.open_unmerged(output).await?, yes, output).await
+        }
+        NetworkCommand::Resume { yes } => {
+            recovery::resume(folder.open_unmerged(output).await?, yes, output).await
         }
         NetworkCommand::StartOver { yes } => {
             recovery::start_over(folder.open_unmerged(output).await?, yes, output).await

@@ -1,4 +1,4 @@
-//! `network find`, `network new-history` and `network start-over`.
+//! `network find`, `network new-history`, `network resume` and `network start-over`.
 
 use std::net::SocketAddr;
 use std::path::Path;
@@ -53,6 +53,26 @@ pub async fn new_history(mut session: Session, confirmed: bool, output: Output) 
     begin_history(&mut session, output).await
 }
 
+pub async fn resume(mut session: Session, confirmed: bool, output: Output) -> anyhow::Result<()> {
+    if !confirmed {
+        return Err(Exit::Refused.because(
+            "this is for nodes whose files were copied after they had stopped, and that have not run since on other files. \
+             After a restore from a backup it would let signed-out devices back in: run `swarmpost network new-history` instead. \
+             To go ahead, start the nodes and add --yes.",
+        ));
+    }
+    session.merge(Exit::Unreachable).await?;
+    let status = session.status().await?;
+    if going_back::is_seen(&mut session, &status).await {
+        return Err(Exit::Refused.because(
+            "this folder has seen a later state of the network, so these files are from a backup. Run `swarmpost network new-history`",
+        ));
+    }
+    super::deposits::put_back(&mut session).await?;
+    session.ask(Request::Resume).await?;
+    output.result("resumed", &json!({}), "The swarms may go on from the files that they have.")
+}
+
 pub async fn start_over(mut session: Session, confirmed: bool, output: Output) -> anyhow::Result<()> {
     if !confirmed {
         return Err(Exit::Refused.because(
@@ -86,6 +106,7 @@ async fn begin_history(session: &mut Session, output: Output) -> anyhow::Result<
                     It now has this folder's decisions and sign-outs too.";
         session.merge(Exit::Unreachable).await?;
         super::deposits::put_back(session).await?;
+        session.ask(Request::Resume).await?;
         return output.result("new_history", &json!({ "start": start }), text);
     }
     let (keys, last_version) = history_keys_and_floor(session)?;

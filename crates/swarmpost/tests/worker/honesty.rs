@@ -1,6 +1,6 @@
 //! What the commands say must be what happened.
 
-use std::{fs, process::Command};
+use std::fs;
 
 use swarmpost_base::WallTime;
 use swarmpost_client::social::Preparation;
@@ -70,7 +70,7 @@ fn a_reader_whose_swarm_is_restored_is_told_drops_nothing_unseen_and_gets_all_ne
             world.network.node(node).switch_off().unwrap();
             let [from, to] = [from, to].map(|name| world.path(&format!("network/nodes/{node}/{name}")));
             fs::remove_dir_all(&to).ok();
-            assert!(Command::new("cp").args(["-R", &from, &to]).status().unwrap().success());
+            crate::copy_image(&from, &to);
         }
         world.up();
     };

@@ -33,3 +33,12 @@ mod sharing;
 mod staff;
 mod telling;
 mod upgrade;
+
+/// Copies a node's data folder as an image of its disk would, so that a directory node takes it for its own.
+fn copy_image(from: &str, to: &str) {
+    assert!(std::process::Command::new("cp").args(["-R", from, to]).status().unwrap().success());
+    let [from, to] = [from, to].map(|folder| format!("{folder}/progress"));
+    if std::fs::remove_file(&to).is_ok() {
+        std::fs::hard_link(from, to).unwrap();
+    }
+}

@@ -1,6 +1,6 @@
 //! A device keeps its IDs and its rows, and says what has become of mail, whatever is deleted, expires or is restored.
 
-use std::{collections::BTreeMap, fs, process::Command, time::Duration};
+use std::{collections::BTreeMap, fs, time::Duration};
 
 use rand::distr::{Alphanumeric, SampleString};
 use serde_json::Value;
@@ -58,7 +58,7 @@ fn copy_disks(world: &mut World, roles: &[NodeRole], from: &str, to: &str) {
         world.network.node(node).switch_off().unwrap();
         let [from, to] = [from, to].map(|name| world.path(&format!("network/nodes/{node}/{name}")));
         fs::remove_dir_all(&to).ok();
-        assert!(Command::new("cp").args(["-R", &from, &to]).status().unwrap().success());
+        crate::copy_image(&from, &to);
     }
     world.up();
 }

@@ -21,6 +21,13 @@ pub struct Backup {
     pub(crate) index: MemoryIndex,
 }
 
+impl Backup {
+    /// The same, as a program that copies files would put it back. Otherwise it is an image of the disk.
+    pub fn as_files(&self) -> Self {
+        Self { keys: self.keys.copy_of_files(), data: self.data.copy_of_files(), index: self.index.clone() }
+    }
+}
+
 /// Processes and machines.
 impl World {
     /// Kills the process. Its unsynced writes and its watermarks survive.

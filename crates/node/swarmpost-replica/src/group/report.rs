@@ -93,6 +93,7 @@ impl ShardCopy {
         self.lacks_quorum(node, now)
             && !self.is_leader()
             && !self.lacks_confirmation(node, now)
+            && !self.lacks_witnesses(node, now)
             && away(self.membership.all_voters(), node, now).is_empty()
             && self.tombstones_in_the_way(node, now).is_empty()
     }
@@ -125,6 +126,8 @@ impl ShardCopy {
             && self.has_enough_voters(node)
         {
             Wait::Confirmation
+        } else if self.lacks_witnesses(node, now) && !self.lacks_confirmation(node, now) {
+            Wait::Operator
         } else if !buried.is_empty() {
             Wait::Tombstones(buried)
         } else if !self.has_enough_voters(node) {

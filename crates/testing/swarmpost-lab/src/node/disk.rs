@@ -43,6 +43,10 @@ impl Disk for Faulty<dyn Disk> {
         self.inner.size(path)
     }
 
+    fn birth(&self, path: &str) -> io::Result<u64> {
+        self.inner.birth(path)
+    }
+
     fn list(&self, folder: &str) -> io::Result<Vec<String>> {
         self.inner.list(folder)
     }

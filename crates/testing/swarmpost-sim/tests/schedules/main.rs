@@ -1,6 +1,7 @@
 //! Schedules that break the obvious versions of the protocol. Random seeds meet some of them only rarely.
 
 mod clocks;
+mod copies;
 mod custody;
 mod evictions;
 mod floods;

@@ -21,7 +21,7 @@ impl ShardCopy {
         }
         !self.is_short(node)
             && rule::suffices(&self.membership, |voter| match answer(voter) {
-                Answer::Yes(_) if !node.is_confirmed(now, voter) => Answer::Silent,
+                Answer::Yes(_) if !node.is_confirmed(now, voter, self.witnessed_at(node)) => Answer::Silent,
                 answer => answer,
             })
     }
@@ -34,7 +34,7 @@ impl ShardCopy {
 
     /// Whether this log lacks an entry that the directory knows to be committed.
     fn is_short(&self, node: &Node) -> bool {
-        node.reached.get(&self.id).is_some_and(|&entry| self.falls_short_of(entry))
+        node.confirmed.reached.get(&self.id).is_some_and(|&entry| self.falls_short_of(entry))
     }
 
     /// Whether this log lacks an entry that was committed in its history.
@@ -44,7 +44,22 @@ impl ShardCopy {
 
     /// Whether a live voter has come since the directory was last asked.
     pub fn lacks_confirmation(&self, node: &Node, now: Moment) -> bool {
-        self.membership.all_voters().any(|voter| node.is_live(now, voter) && !node.is_confirmed(now, voter))
+        self.has_voter_since(node, now, node.confirmed.at)
+    }
+
+    /// Whether too few of those who answered could tell a restore. If one of them shows a loss, that is settled.
+    pub fn lacks_witnesses(&self, node: &Node, now: Moment) -> bool {
+        !self.is_short(node) && self.has_voter_since(node, now, self.witnessed_at(node))
+    }
+
+    fn witnessed_at(&self, node: &Node) -> Option<Moment> {
+        node.confirmed.witnessed_at.get(&self.id).copied().unwrap_or(node.confirmed.at)
+    }
+
+    fn has_voter_since(&self, node: &Node, now: Moment, at: Option<Moment>) -> bool {
+        self.membership
+            .all_voters()
+            .any(|voter| node.is_live(now, voter) && !node.is_confirmed(now, voter, at))
     }
 
     /// Whether the directory should be asked. A mere change of leader is over before that.
@@ -56,7 +71,7 @@ impl ShardCopy {
                     && (!has_watermark(self.standing) || node.now - self.leader_heard_at >= TICK)
             }
         };
-        is_stuck && self.lacks_confirmation(node, node.now)
+        is_stuck && self.has_voter_since(node, node.now, self.witnessed_at(node))
     }
 
     /// Counts again, now that the directory has answered.
