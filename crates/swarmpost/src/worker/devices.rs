@@ -15,8 +15,6 @@ use crate::{exit::Exit, output::Output};
 
 /// For a request that the next command makes anyway, if this one cannot.
 const PASSING_WAIT: Duration = Duration::from_secs(10);
-const AWAITS_UPGRADE: &str =
-    "This waits until the operator has upgraded every node, since an older one would let a thief in.";
 const HOLDS_PHRASE: &str = "This device holds your recovery phrase, so a thief could not be signed out for good. Write it down from `swarmpost phrase`, and run `swarmpost phrase --forget`.";
 
 #[derive(Args)]
@@ -35,9 +33,9 @@ pub async fn sign_out(session: &Session, given: SignOut) -> anyhow::Result<()> {
     let work = async {
         client.call(ask::CheckLock {})?;
         client.set_online(true);
-        settled(&client, output).await?;
+        settled(&client).await?;
         client.call(ask::SignOutOthers { phrase })?;
-        let standing = settled(&client, output).await?;
+        let standing = settled(&client).await?;
         if standing.access == Access::SignedOut {
             return Err(Exit::Refused.because(StaffError::SignedOut));
         }
@@ -67,11 +65,7 @@ pub async fn forget_phrase(session: &Session, patience: Patience) -> anyhow::Res
         if !client.call(ask::GetStanding {})?.phrase_pinned {
             client.call(ask::PinPhrase {})?;
             client.set_online(true);
-            if !patience
-                .run(&client, None, async { Ok(settled(&client, session.output).await?) })
-                .await?
-                .phrase_pinned
-            {
+            if !patience.run(&client, None, async { Ok(settled(&client).await?) }).await?.phrase_pinned {
                 return Err(Exit::Refused.because(StaffError::Taken));
             }
         }
@@ -107,7 +101,7 @@ pub async fn explain(session: &Session, error: anyhow::Error) -> anyhow::Error {
         let client = session.online(Receive::Manual)?;
         client.call(ask::CheckLock {})?;
         link::until_interrupted(&client, async {
-            Ok(tokio::time::timeout(PASSING_WAIT, settled(&client, session.output)).await??)
+            Ok(tokio::time::timeout(PASSING_WAIT, settled(&client)).await??)
         })
         .await
     };
@@ -157,12 +151,7 @@ pub fn describe(standing: &Standing) -> String {
     lines.into_iter().filter_map(|(title, text)| Some(format!("\n{title} {}", text?))).collect()
 }
 
-pub(super) async fn settled(client: &Handle, output: Output) -> Result<Standing, Error> {
+pub(super) async fn settled(client: &Handle) -> Result<Standing, Error> {
     let look = || client.check_health().and_then(|()| client.call(ask::GetStanding {}));
-    let first = client.until(|| Ok(Some(look()?).filter(|it| !it.lock_open || it.awaits_upgrade))).await?;
-    if !first.lock_open {
-        return Ok(first);
-    }
-    output.notice("awaits_upgrade", &json!({}), AWAITS_UPGRADE);
     client.until(|| Ok(Some(look()?).filter(|standing| !standing.lock_open))).await
 }

@@ -109,9 +109,7 @@ impl Patience {
             let progress = client.call(ask::GetStatus {})?.progress;
             let left = progress.fetch_bytes_left.saturating_add(progress.send_bytes_left);
             // On a slow uplink one part can take longer than the timeout.
-            // An owner of an earlier release tells of that only with a link.
-            let told = client.call(ask::GetSteps {}).ok().or_else(|| Some(client.link()?.upload_steps));
-            upload_steps = told.unwrap_or(upload_steps);
+            upload_steps = client.call(ask::GetSteps {}).unwrap_or(upload_steps);
             let marks = (progress.new, progress.bytes_received / PROGRESS_BYTES, upload_steps);
             if last.is_some_and(|last| last != (left, marks)) {
                 moved_at = Instant::now();

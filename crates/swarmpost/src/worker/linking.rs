@@ -93,7 +93,7 @@ async fn link(session: &Session, code: String, yes: bool, patience: Patience) ->
     client.call(ask::LinkDevice { code: code.clone() })?;
     client.set_online(true);
     let work = async {
-        match super::devices::settled(&client, session.output).await?.access {
+        match super::devices::settled(&client).await?.access {
             Access::SignedIn => {}
             Access::SignedOut => return Err(Exit::Refused.because(StaffError::SignedOut)),
             Access::Revoked => return Err(Exit::Refused.because(StaffError::YouAreRevoked)),

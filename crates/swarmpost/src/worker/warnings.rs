@@ -47,7 +47,7 @@ impl Warnings {
     pub fn tell_so_far(&mut self, client: &Handle) -> Result<(), Error> {
         if self.has_removal(client)? {
             let standing = client.call(ask::GetStanding {})?;
-            if !standing.lock_open || standing.awaits_upgrade {
+            if !standing.lock_open {
                 return self.tell(client);
             }
         }

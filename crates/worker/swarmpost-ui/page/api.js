@@ -117,7 +117,6 @@ import { shell } from "./shell.js";
  * @property {"signed_in" | "signed_out" | "revoked"} access
  * @property {boolean} signing_out Whether the other devices still read, though this one has signed them out.
  * @property {boolean} lock_open Whether the swarm has yet to answer a sign-out.
- * @property {boolean} awaits_upgrade Whether that waits until every node has been upgraded.
  * @property {boolean} holds_phrase
  *
  * @typedef {object} State

@@ -24,15 +24,16 @@ let [isAsked, isAwaited] = [false, false];
 let knownBeforeLink;
 
 /** @param {import("./api.js").State} state */
-export function showDevices({ standing: { access, enrolment, lock_open, awaits_upgrade, holds_phrase } }) {
+export function showDevices({ standing: { access, enrolment, lock_open, holds_phrase } }) {
   const rebuff = enrolment.state === "rebuffed" ? `You are not enrolled: ${enrolment.reason}.` : "";
   find("span", "shut-out").textContent = (lock_open ? "" : SHUT_OUT[access]) || rebuff;
   find("p", "holds-phrase").hidden = !holds_phrase;
   showBackups(holds_phrase);
   if (dialog.open) attempt(showOthers)();
   if (!isAsked) return;
-  const wait = awaits_upgrade ? "Waiting for the operator to upgrade every node…" : "Waiting for the network…";
-  outcome.textContent = lock_open ? wait : SHUT_OUT[access] || "Your other devices are signed out.";
+  outcome.textContent = lock_open
+    ? "Waiting for the network…"
+    : SHUT_OUT[access] || "Your other devices are signed out.";
 }
 
 /** @returns {Promise<{id: string, added_at: number | null, seen_at: number, has_joined: boolean}[]>} */

@@ -18,8 +18,6 @@ pub struct Standing {
     pub lock_open: bool,
     /// Whether this device has signed the others out, and the swarm has yet to take that.
     pub signing_out: bool,
-    /// Whether such a change waits until the operator has upgraded every node.
-    pub awaits_upgrade: bool,
     /// Whether the swarm lets the phrase overrule any device.
     pub phrase_pinned: bool,
     /// Whether this device has the phrase, so that a thief would too.
@@ -33,7 +31,6 @@ impl Standing {
             access: tx.access()?,
             lock_open: tx.is_lock_open()?,
             signing_out: tx.is_signing_out()?,
-            awaits_upgrade: tx.locks_await_upgrade()?,
             phrase_pinned: tx.is_phrase_pinned()?,
             holds_phrase: tx.identity().account().is_some(),
         })

@@ -150,11 +150,9 @@ impl Tx<'_> {
         if let count @ 1.. =
             if only.is_none() { self.staff().owed()? + groups.unsent_staff_notices()? } else { 0 }
         {
-            let refused = self.locks_await_upgrade()?;
-            let why = if refused { ", which waits until the operator has upgraded every node" } else { "" };
-            let text = format!("enrolling, revoking or signing devices out{why}");
+            let text = "enrolling, revoking or signing devices out".to_owned();
             let (kind, people) = (OwedKind::Staff, Vec::new());
-            all.push(Owed { key: None, group: None, kind, held: false, count, people, text, refused });
+            all.push(Owed { key: None, group: None, kind, held: false, count, people, text, refused: false });
         }
         for Failure { text, .. } in if only.is_none() { self.staff_failures()? } else { Vec::new() } {
             let (kind, people) = (OwedKind::Staff, Vec::new());

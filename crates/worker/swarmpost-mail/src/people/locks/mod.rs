@@ -30,8 +30,6 @@ const ERRANDS: Table<(Address, Errand)> = Table::new(Kind::Errand);
 const MOVES: Table<(Address, Moves)> = Table::new(Kind::Moves);
 /// Each shard's epoch when this device last had its locks there looked at.
 const EPOCHS: Setting<Vec<EpochName>> = Setting::new("epochs of locks");
-/// Whether a lock has been turned down since some node is too old for one, and none has been taken since.
-const AWAITS_UPGRADE: Setting<bool> = Setting::new("locks await an upgrade");
 /// So many are under way at once. It is far more than one swarm's share, which may be down.
 const ERRANDS_AT_ONCE: u32 = 1024;
 /// Long enough to dial on a bad link.
@@ -68,11 +66,6 @@ impl Tx<'_> {
     pub fn is_shut_out(&self) -> Result<bool> {
         let Some(watched) = LOCKS.get(self, self.identity().address().as_bytes())? else { return Ok(false) };
         Ok(self.locks().reader()?.is_some_and(|(key, _)| key.public() != watched.seen.1))
-    }
-
-    /// Whether a change to a lock is not in force, and cannot be until the operator has upgraded every node.
-    pub fn locks_await_upgrade(&self) -> Result<bool> {
-        Ok(self.setting(AWAITS_UPGRADE)?.unwrap_or(false) && self.locks().owed()? > 0)
     }
 }
 
@@ -247,17 +240,6 @@ impl Locks<'_> {
                 LOCKS.remove(self.0, person.as_bytes())?;
                 self.settle(person, None)?;
             }
-            // The swarm's release keeps no records.
-            (Op::GetRecord(_), Some(Refusal::Malformed))
-                if matches!(self.errand(&person)?, Some(Errand::Look(_))) =>
-            {
-                self.settle(person, None)?
-            }
-            // A member from before locks cannot read an offer, and calls it malformed.
-            (_, Some(Refusal::NotUpgraded | Refusal::Malformed)) => {
-                self.0.changes.borrow_mut().mailboxes |= person == self.0.identity().address();
-                return self.0.set_setting(AWAITS_UPGRADE, &true).map(|()| Answered::Refused);
-            }
             _ => return Ok(Answered::Refused),
         }
         Ok(Answered::Done)
@@ -273,9 +255,6 @@ impl Locks<'_> {
         let (tx, mailbox, errand) = (self.0, person.mailbox(), self.errand(&person)?);
         let record = pages.first().and_then(|page| page.record.as_ref());
         let theirs = record.and_then(Lock::of).filter(|lock| lock.is_authentic(&mailbox));
-        if theirs.is_some() && tx.setting(AWAITS_UPGRADE)?.is_some() {
-            tx.db.remove_setting(AWAITS_UPGRADE)?;
-        }
         if let Some(theirs) = &theirs {
             tx.staff().hear_dates(&person, theirs, record.and_then(Dates::of))?;
         }

@@ -58,7 +58,7 @@ impl Tx<'_> {
 
     /// The key that signs a drop. Once the mailbox has a lock, that takes the phrase.
     pub fn drop_key(&self) -> Result<SigningKey> {
-        let is_locked = matches!(self.locks().own_lock(), Ok(Some(_))) && !self.locks_await_upgrade()?;
+        let is_locked = matches!(self.locks().own_lock(), Ok(Some(_)));
         let account = self.identity().account().filter(|_| is_locked);
         Ok(account.map_or_else(|| self.identity().keys().clone(), Account::rescue_keys).signing_key().clone())
     }
@@ -206,8 +206,7 @@ impl Locks<'_> {
 
     pub(super) fn holds_up_reading(self) -> Result<bool> {
         Ok(self.0.is_lock_open()?
-            && (self.own()?.is_restoring || self.lacks_own_lock()? || self.key_in_force()?.is_none())
-            && !self.0.locks_await_upgrade()?)
+            && (self.own()?.is_restoring || self.lacks_own_lock()? || self.key_in_force()?.is_none()))
     }
 
     /// Whether it was linked after a move, and has yet to see the lock. The address's key would only be refused.
@@ -238,8 +237,7 @@ impl Locks<'_> {
     pub(crate) fn holds_up_list(self) -> Result<bool> {
         Ok(self.0.identity().account().is_some_and(Account::is_above_devices)
             && self.own()?.is_restoring
-            && self.0.is_lock_open()?
-            && !self.0.locks_await_upgrade()?)
+            && self.0.is_lock_open()?)
     }
 
     /// Whether the list in hand is under a key that signed-out devices have. It is then only read.
