@@ -16,8 +16,9 @@ for machine in machines:
     if machine.site == "south":
         machine.switch_off(signal.SIGKILL)
 steps["shows the site down"] = tab.shows("south\t0 of 8", 60) and tab.shows("Degraded", 10)
+steps["names the nodes"] = "start it, or declare it lost" in tab.words()
 steps["has no member to spare"] = tab.shows("no member to spare: swarm1, swarm2", 30)
 for machine in machines:
     machine.switch_off(signal.SIGKILL)
-steps["says that it is blind"] = tab.shows("No answer from the directory", 90)
+steps["says that it is blind"] = tab.shows("No answer from the directory", 12)
 verdict(all(steps.values()), str(steps))

@@ -23,10 +23,13 @@ pub(crate) fn table(network: &Network, addresses: &Addresses, me: NodeId) -> Pee
             members.filter(|members| members.clone().any(|member| member == me)).flatten().collect()
         }
     };
+    let is_guard = |node: &NodeId| roster.duty(*node).is_some_and(|duty| duty != Duty::Middle);
+    let is_directory = roster.nodes[&me].role == NodeRole::Directory;
     Peers {
         me,
         admitted: roster.nodes.iter().map(|(&node, record)| (node, addresses.contact(record))).collect(),
         warm: wanted.into_iter().filter(|node| *node != me && roster.nodes.contains_key(node)).collect(),
+        watched: roster.nodes.keys().copied().filter(|node| is_directory && is_guard(node)).collect(),
         stall_limit: stall_limit(roster.policy.retention),
     }
 }

@@ -39,7 +39,7 @@ impl Lookout {
     }
 
     /// Answers the surveys that are over, and returns the nodes that may now be taken for lost.
-    pub fn flush(&mut self, cx: &mut Context<'_>) -> Vec<NodeId> {
+    pub fn flush(&mut self, cx: &mut Context<'_>, leader: Option<NodeId>) -> Vec<NodeId> {
         let (now, mut lost) = (cx.now.moment, Vec::new());
         for (roll_call, fleet) in self.0.extract_if(.., |(roll_call, _)| roll_call.is_over(now)) {
             if let Request::DeclareLost(nodes) = &roll_call.asked.request {
@@ -61,6 +61,7 @@ impl Lookout {
             let ledger = Ledger { layout: Layout::nearest(cx.network, 0), ..Ledger::default() };
             let mut status = survey::status(cx.me, cx.network, &ledger, &fleet, true);
             (status.leaderless, status.listening, status.ready) = (true, false, false);
+            status.unreached_leader = leader.filter(|&leader| leader != cx.me);
             answer(cx, roll_call.asked.call, &status.into());
         }
         lost

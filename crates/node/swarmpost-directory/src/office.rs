@@ -195,6 +195,14 @@ impl Office {
         !self.recall.fleet_is_ahead(cx, &self.fleet) && self.fleet.has_listened(&cx.network.roster)
     }
 
+    /// Who should lead in this node's place. The operator is sent to the leader's address, so that must answer.
+    pub fn successor(&self, cx: &Context<'_>) -> Option<NodeId> {
+        let undiallable = reach::undiallable(&cx.network.roster, &self.fleet);
+        let mut others =
+            cx.network.signing_nodes().filter(|node| self.fleet.is_up(*node) && !undiallable.contains(node));
+        others.next().filter(|_| undiallable.contains(&cx.me))
+    }
+
     pub fn shun(&mut self, nodes: Vec<NodeId>) {
         self.fleet.shunned = nodes;
     }

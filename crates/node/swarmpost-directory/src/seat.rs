@@ -393,7 +393,11 @@ impl Seat {
             target,
             reserves: self.office.as_ref().map(|_| seating::reserves(&self.state)).unwrap_or_default(),
             // It speeds up the first election. Later, taking the lead back would only discard what the leader has heard.
-            preferred: holders.first().copied().filter(|_| cx.network.version == GENESIS_VERSION),
+            preferred: self
+                .office
+                .as_ref()
+                .and_then(|office| office.successor(cx))
+                .or(holders.first().copied().filter(|_| cx.network.version == GENESIS_VERSION)),
             holders,
             config_index: 0,
             history: 0,
@@ -535,7 +539,7 @@ impl Role for Seat {
                 .push(Action::Exit(Exit::Failed(format!("the directory's log cannot be applied: {error}"))));
         }
         self.judge(cx);
-        for node in self.lookout.flush(cx) {
+        for node in self.lookout.flush(cx, self.leader(cx.now, cx.me)) {
             if self.is_fellow(cx, node) {
                 self.told_lost.insert(node);
             }

@@ -54,6 +54,8 @@ pub struct Status {
     pub unmended: BTreeSet<ShardId>,
     /// The shards that have long been waiting for locks to come back after a loss.
     pub awaiting_locks: BTreeSet<ShardId>,
+    /// In a survey by a node that does not lead: the one that does.
+    pub unreached_leader: Option<NodeId>,
     /// The signers for whom a version has long been waiting.
     pub not_signing: Vec<NodeId>,
 }

@@ -57,6 +57,7 @@ pub(crate) fn status(
         nodes,
         shards,
         sites: Vec::new(),
+        unreached_leader: None,
         unmended: fleet.unmended(),
         awaiting_locks: fleet.long_awaiting_locks(),
         not_signing: Vec::new(),

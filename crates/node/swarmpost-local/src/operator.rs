@@ -181,11 +181,16 @@ impl Operator {
 
     /// Whether any directory node answers, with a leader or without.
     pub async fn reaches_directory(&self) -> bool {
-        let knocks = JoinSet::from_iter(self.directory.iter().map(|&contact| {
+        let mut knocks = JoinSet::from_iter(self.directory.iter().map(|&contact| {
             let (key, knock) = (self.key.clone(), Request::Network { from_version: u64::MAX }.to_call());
             async move { swarmpost_net::call(&key, contact, knock).await.is_ok() }
         }));
-        knocks.join_all().await.contains(&true)
+        while let Some(knock) = knocks.join_next().await {
+            if knock.unwrap_or(false) {
+                return true;
+            }
+        }
+        false
     }
 
     /// Asks one directory node, and no other.

@@ -133,6 +133,8 @@ pub struct Peers {
     pub admitted: BTreeMap<NodeId, Contact>,
     /// Those to whom the driver keeps a live connection open, redialling with back-off.
     pub warm: Vec<NodeId>,
+    /// Those whose address the driver goes on checking while they are connected, in order. Workers dial them afresh each time.
+    pub watched: Vec<NodeId>,
     /// See [`stall_limit`]. It holds for workers' links too.
     pub stall_limit: Duration,
 }

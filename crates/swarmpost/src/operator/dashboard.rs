@@ -2,11 +2,13 @@
 
 use maud::{DOCTYPE, Html, html};
 use swarmpost_directory::admin::{NodeStatus, Status};
-use swarmpost_map::NodeRole;
+use swarmpost_map::{NodeRole, NodeState};
 
 use super::findings::{Findings, Verdict};
 use super::swarms::{self, Swarm};
 use super::{sites, words};
+
+const STOPPED_SHOWN_MAX: usize = 20;
 
 /// `None` while the directory does not answer.
 pub fn page(seen: Option<(&Status, &Findings)>) -> String {
@@ -24,6 +26,7 @@ pub fn page(seen: Option<(&Status, &Findings)>) -> String {
             @if let Some((status, Findings(findings))) = seen {
                 h1 class=(verdict.to_lowercase()) { (verdict) }
                 ul { @for finding in findings { li { (finding.message) } } }
+                (stopped_nodes(status))
                 (site_table(status))
                 (swarm_tiles(status))
                 (repairs(status))
@@ -33,6 +36,28 @@ pub fn page(seen: Option<(&Status, &Findings)>) -> String {
         }
     };
     page.into_string()
+}
+
+fn stopped_nodes(status: &Status) -> Html {
+    let stopped = Vec::from_iter(status.nodes.iter().filter(|node| !node.up));
+    html! {
+        @if !stopped.is_empty() {
+            h2 { "Nodes that are not reporting" }
+            section { table #stopped {
+                tr { @for name in ["node", "host", "role", "silent for", "next step"] { th { (name) } } }
+                @for node in stopped.iter().take(STOPPED_SHOWN_MAX) {
+                    tr {
+                        td { (node.node) }
+                        td { (node.host) }
+                        td { (node.duty.map_or(node.role.to_string(), |duty| duty.to_string())) }
+                        td { (words::time(node.silent_for)) }
+                        td { @if node.state == NodeState::Lost { "start it, or retire it" } @else { "start it, or declare it lost" } }
+                    }
+                }
+            } }
+            @if stopped.len() > STOPPED_SHOWN_MAX { p { (stopped.len() - STOPPED_SHOWN_MAX) " more are in " code { "swarmpost node list" } "." } }
+        }
+    }
 }
 
 fn site_table(status: &Status) -> Html {

@@ -113,7 +113,13 @@ impl Findings {
     }
 
     fn add_service(&mut self, status: &Status) {
-        if status.leaderless {
+        if let Some(leader) = status.unreached_leader.and_then(|leader| status.node(leader)) {
+            let message = format!(
+                "the directory's leader, {} on {}, cannot be reached from here at {}: open that port, or admit the node's new card",
+                leader.node, leader.host, leader.address
+            );
+            self.add(Verdict::Degraded, "leaderless", message);
+        } else if status.leaderless {
             let silent = status.nodes.iter().filter(|node| node.role == NodeRole::Directory && !node.up);
             let remedy = match words::some(silent.map(|node| node.node)) {
                 silent if silent.is_empty() => {
@@ -421,6 +427,7 @@ mod tests {
         Status {
             version: 9,
             unmended: BTreeSet::new(),
+            unreached_leader: None,
             awaiting_locks: BTreeSet::new(),
             not_signing: Vec::new(),
             sites: vec![SiteStatus {
@@ -488,6 +495,14 @@ mod tests {
     }
 
     #[test]
+    fn a_leader_that_cannot_be_reached_is_named() {
+        let status = Status { leaderless: true, unreached_leader: Some(NodeId(2001)), ..full_fleet() };
+        assert!(
+            found(&status)[0].1.starts_with("the directory's leader, n2001 on host-200, cannot be reached")
+        );
+    }
+
+    #[test]
     fn too_few_shards_and_capped_buffers_are_said() {
         let mut status = full_fleet();
         status.nodes[1800].capped_udp_bytes = Some((212_992, 8 << 20));
@@ -510,10 +525,12 @@ mod tests {
     fn the_page_has_a_tile_for_each_swarm_and_keeps_what_nodes_say_as_text() {
         let mut status = full_fleet();
         status.nodes[1].disk_failure = Some("<img src=x>".to_owned());
+        status.nodes[5].up = false;
         status.shards[7].outlook = Outlook::Refusing;
         let page = crate::operator::dashboard::page(Some((&status, &Findings::of(&status))));
         let tiles = |class| page.matches(&format!("class=\"{class}\" title")).count();
         assert_eq!([tiles("healthy"), tiles("failing")], [299, 1]);
+        assert!(page.contains("<td>n5</td><td>host-5</td><td>storage</td>"), "{page}");
         assert!(page.contains("&lt;img src=x&gt;") && page.len() < 50_000);
     }
 

@@ -15,6 +15,7 @@ use serde_json::{Value, json};
 use swarmpost_base::{NodeId, SigningKey, system_random};
 use swarmpost_directory::admin::Status;
 use swarmpost_facts::Setting;
+use swarmpost_local::Operator;
 use swarmpost_map::NodeState;
 use swarmpost_node::files::{self, NETWORK_FILE};
 use swarmpost_node::metrics::{self, Page};
@@ -31,11 +32,14 @@ const TARGETS_FILE: &str = "targets-seen";
 /// The pages are never older than this and the gap together.
 const LOOK_WAIT: Duration = Duration::from_secs(20);
 const LOOK_GAP: Duration = Duration::from_secs(5);
+const PAGE_WAIT: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 struct Pages {
     metrics: String,
     dashboard: String,
+    /// Who can ask the directory whether it is still there.
+    operator: Option<Operator>,
     /// `None` until the directory has first answered this folder.
     targets: Option<Value>,
 }
@@ -73,11 +77,12 @@ pub async fn run(mut session: Session, listen: SocketAddr, output: Output) -> an
     let (pages, for_metrics) = watch::channel(Pages {
         metrics: metrics(None),
         dashboard: dashboard::page(None),
+        operator: None,
         targets: last_targets,
     });
     let (for_targets, for_dashboard) = (for_metrics.clone(), for_metrics.clone());
     let router = Router::new()
-        .route("/", get(async move || Html(for_dashboard.borrow().dashboard.clone())))
+        .route("/", get(async move || Html(present_page(&for_dashboard).await)))
         .route(
             "/metrics",
             get(async move || {
@@ -114,6 +119,7 @@ pub async fn run(mut session: Session, listen: SocketAddr, output: Output) -> an
                 pages.send_replace(Pages {
                     metrics: metrics(seen),
                     dashboard: dashboard::page(seen),
+                    operator: Some(session.operator.clone()),
                     targets,
                 });
             }
@@ -127,6 +133,16 @@ pub async fn run(mut session: Session, listen: SocketAddr, output: Output) -> an
             }
         }
         tokio::time::sleep(LOOK_GAP).await;
+    }
+}
+
+/// A look that gets no answer takes long to fail, and the last verdict must not stand meanwhile.
+async fn present_page(pages: &watch::Receiver<Pages>) -> String {
+    let operator = pages.borrow().operator.clone();
+    let is_answered = async { operator?.reaches_directory().await.then_some(()) };
+    match tokio::time::timeout(PAGE_WAIT, is_answered).await {
+        Ok(Some(())) => pages.borrow().dashboard.clone(),
+        _ => dashboard::page(None),
     }
 }
 

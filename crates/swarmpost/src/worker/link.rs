@@ -210,19 +210,11 @@ pub async fn sync(session: &Session, patience: Patience) -> anyhow::Result<()> {
             count(unqueued, "message")
         ))),
         0 if client.call(ask::TakeLostList { in_fetch: false })? => Err(Exit::Refused.because(NO_GROUPS)),
-        0 if has_unlisted_move(&client)? => Err(Exit::Unknown.because(UNLISTED_MOVE)),
+        0 if client.call(ask::HasUnlistedMove {})? => Err(Exit::Unknown.because(UNLISTED_MOVE)),
         0 => super::devices::report_enrolment(&client, output),
         left => {
             Err(exit.because(format!("{} not saved; `swarmpost outbox` says why", count(left, "message"))))
         }
-    }
-}
-
-fn has_unlisted_move(client: &Handle) -> Result<bool, swarmpost_client::Error> {
-    match client.call(ask::HasUnlistedMove {}) {
-        // An owner of an earlier release cannot say.
-        Err(swarmpost_client::Error::BadCall(_)) => Ok(false),
-        answer => answer,
     }
 }
 

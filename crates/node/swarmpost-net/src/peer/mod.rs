@@ -52,6 +52,8 @@ struct Local {
     events: mpsc::Sender<Event>,
     process: Process,
     checks_every_address: AtomicBool,
+    /// See [`Peers::watched`].
+    watched: Mutex<Vec<NodeId>>,
     doubts: Mutex<Doubts>,
     dials: AtomicU64,
     warm_dials: Semaphore,
@@ -121,6 +123,7 @@ impl PeerLinks {
             events,
             process: Process { nonce: rand::random(), address },
             checks_every_address: AtomicBool::new(false),
+            watched: Mutex::default(),
             doubts: Mutex::default(),
             dials: AtomicU64::new(0),
             warm_dials: Semaphore::new(WARM_DIALS_MAX),
@@ -144,6 +147,7 @@ impl PeerLinks {
     /// Replaces the table. Connections to nodes that have left it are closed.
     pub fn set_peers(&self, peers: Arc<Peers>) {
         self.local.stalls.set_limit(peers.stall_limit);
+        lock(&self.local.watched).clone_from(&peers.watched);
         let mut table = lock(&self.table);
         table.by_key = peers.admitted.iter().map(|(&node, contact)| (contact.key, node)).collect();
         table.peers = Some(peers.clone());

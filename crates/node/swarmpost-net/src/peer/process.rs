@@ -22,6 +22,8 @@ pub const DISPLACED_WAIT: Duration = Duration::from_secs(2);
 /// A node that has just started has enough handshakes to do.
 const FIRST_CHECK_AFTER: Duration = Duration::from_secs(1);
 const CHECK_GAP: Duration = Duration::from_secs(5);
+/// With 200 guards, a directory node makes 70 handshakes a second.
+const WATCH_GAP: Duration = Duration::from_secs(3);
 /// How long a refusal is reported. A twin that still runs is back sooner.
 const REFUSAL_MEMORY: Duration = Duration::from_secs(8);
 /// The most nodes of each kind in one report.
@@ -103,6 +105,14 @@ impl Link {
             }
         }
         self.forget_undiallable();
+        // A firewall's new rule leaves this connection as it is.
+        while lock(&self.local.watched).binary_search(&self.peer).is_ok() {
+            sleep(WATCH_GAP).await;
+            match self.who_answers().await {
+                Some(_) => self.forget_undiallable(),
+                None => _ = lock(&self.local.doubts).undiallable.insert(self.peer),
+            }
+        }
         std::future::pending().await
     }
 

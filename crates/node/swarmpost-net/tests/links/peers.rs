@@ -45,6 +45,7 @@ impl Node {
     fn admit(&self, peer: NodeId, contact: Contact, warm: bool) {
         let warm = Vec::from_iter(warm.then_some(peer));
         self.links.set_peers(Arc::new(Peers {
+            watched: Vec::new(),
             me: self.id,
             admitted: [(peer, contact)].into(),
             warm,
@@ -122,6 +123,7 @@ async fn a_peer_that_leaves_the_table_is_cut_off_and_a_warm_link_returns_with_it
     b.expect_up().await;
     b.admit(NodeId(9), a.contact, false);
     b.links.set_peers(Arc::new(Peers {
+        watched: Vec::new(),
         me: b.id,
         admitted: [].into(),
         warm: vec![],
@@ -248,4 +250,29 @@ async fn frames_that_waited_through_a_long_stall_are_lost_with_their_connection(
     }
     a.links.send(b.id, Channel::Live, &numbered(2));
     b.expect_frame(&numbered(2)).await;
+}
+
+#[tokio::test]
+async fn a_watched_peer_whose_port_closes_is_undiallable_though_its_link_lasts() {
+    let (mut a, b) = pair(false);
+    let (admitted, watched) = ([(b.id, b.contact)].into(), vec![b.id]);
+    a.links.set_peers(Arc::new(Peers {
+        me: a.id,
+        admitted,
+        warm: vec![b.id],
+        watched,
+        stall_limit: STALL_MAX,
+    }));
+    a.expect_up().await;
+    // The connection's first check is over by then.
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    assert_eq!(a.links.doubts().undiallable, []);
+    b.listening.abort();
+    let noticed = async {
+        while a.links.doubts().undiallable != [b.id] {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(20), noticed).await.unwrap();
+    assert_eq!(a.links.connected(), 1);
 }

@@ -285,6 +285,7 @@ mod tests {
             me: NodeId(1),
             admitted: [(PEER, contact)].into(),
             warm: vec![PEER],
+            watched: Vec::new(),
             stall_limit: Duration::MAX,
         };
         wan.send(at(0), Action::Peers(Arc::new(peers)), &mut Vec::new());
