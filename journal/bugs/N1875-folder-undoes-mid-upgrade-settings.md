@@ -1,6 +1,6 @@
 # A second folder undid settings made in mid-upgrade
 
-Status: partly fixed
+Status: fixed
 
 **Found** by the tester of the operator's tools (a model), on real processes. When an upgrade from 0.4.0 ended, the retention went back, and a replaced monitor's key worked again.
 
@@ -28,3 +28,5 @@ The case below then passed. But a tester (a model) found three new bugs:
 | The folder yields if the map has another value, and it has seen no restore | A folder that is brought back from `facts` alone sees no restore, and would leave a replaced monitor's key in force for good |
 
 **Tests,** expected to fail: `regressions/operator/two_folders_decide_in_mid_upgrade`, and `open_n1875_…` in `swarmpost-directory`.
+
+**In 0.7.0.** No program of an earlier release can connect any more, which [ends it](../decisions/directory/one-level.md).

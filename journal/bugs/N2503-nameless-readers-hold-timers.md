@@ -1,6 +1,6 @@
 # N2503: readers from version 8 of the store held timed mail for 14 days
 
-Status: open
+Status: fixed as far as it can be
 
 **Found by** the tester of the groups' fixes (a model).
 
@@ -14,3 +14,5 @@ Status: open
 It ends by itself 14 days after the upgrade. No release wrote such readers.
 
 **Test**, expected to fail: `open_n2503_…` in `swarmpost-mail`.
+
+**In 0.7.0.** No release wrote that state, and it ended 14 days after such a home was opened. The issue is closed.

@@ -1,6 +1,6 @@
 # N2640: an admin on 0.5.0 takes a sign-out note away
 
-Status: partly fixed
+Status: fixed
 
 **Found by** a reader of the code (a model), and then shown on real processes. After a sign-out, an admin on 0.5.0 renamed the group. The signed-out device read the next post.
 
@@ -16,3 +16,5 @@ Having the swarm refuse the admin's record was weighed, but it would also refuse
 Above 200 members, nothing says which release made a record. Both last until the owner or the admin syncs.
 
 **Tests.** `groups/old_admin_takes_sign_out_note_away`, which was wrong without the fix. `groups/old_admins_removal_keeps_thief_in` is expected to fail.
+
+**In 0.7.0.** No program of an earlier release can connect any more, which [ends it](../decisions/directory/one-level.md).

@@ -1,6 +1,6 @@
 # N3220: a member's enrolment, and then a change by a second admin on 0.5.0, holds a group's posts
 
-Status: open
+Status: fixed
 
 **Found by** the tester of clients (a model), on real processes. Upgraded members' posts, urgent ones too, exited with 3 until an upgraded admin synced. The reason given was false, since nobody was out.
 
@@ -10,3 +10,5 @@ Status: open
 Writing no note in a group with two admins would end the wait, but would bring N2821 back there for good, even once all have upgraded. Nothing shows a member which release an admin runs. N2821 was the worse bug: there a revoked device read posts, and here they only wait. So its fix was not undone.
 
 **Test.** `groups/book_note_stops_a_groups_posts`, the tester's script, which is expected to fail.
+
+**In 0.7.0.** No program of an earlier release can connect any more, which [ends it](../decisions/directory/one-level.md).

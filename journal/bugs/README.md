@@ -32,6 +32,7 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 
 Each entry argues why the rest is a limit.
 
+- [N2503: readers from version 8 of the store held timed mail for 14 days](N2503-nameless-readers-hold-timers.md)
 - [A restored device had no groups after its swarm's loss](K14-restored-device-has-no-groups.md)
 - [A post could be shown under a removed person's key](K36-post-under-removed-key.md)
 - [A backup carries out old changes, and only one device repeated an invitation](K17-old-changes-and-invitations.md)
@@ -39,6 +40,10 @@ Each entry argues why the rest is a limit.
 
 ## Fixed
 
+- [N3362: in mid-upgrade, `retire` hung on a dead node](N3362-dead-nodes-retirement-hangs.md)
+- [N1875: a second folder undid settings made in mid-upgrade](N1875-folder-undoes-mid-upgrade-settings.md)
+- [N3220: a member's enrolment, and then a change by a second admin on 0.5.0, holds a group's posts](N3220-book-note-stops-a-groups-posts.md)
+- [N2640: an admin on 0.5.0 takes a sign-out note away](N2640-old-admin-takes-sign-out-note-away.md)
 - [K50: a signed-out thief can take the owner out of a group](K50-signed-out-thief-leaves-a-group.md)
 - [K52: a second device misjudges mail after a block is made and lifted twice](K52-blocks-changed-twice.md)
 - [N1240: over TCP, a large file slows a follower's backlog of texts](N1240-file-passes-backlog.md)
@@ -443,14 +448,12 @@ The older bugs above are not counted. Fixes caused 79 of the new ones: N2061, N2
 
 - [N2101: loss hides later expiry](N2101-loss-hides-later-expiry.md)
 - [N2102: second message takes a lost id](N2102-second-message-takes-a-lost-id.md)
-- [N2503: readers from version 8 of the store held timed mail for 14 days](N2503-nameless-readers-hold-timers.md)
 - [N2748: a second returning member revives mail that was handed over and has expired](N2748-second-member-revives-mail.md)
 - [N2901: a restore of every node loses a name's move](N2901-restore-loses-a-names-move.md)
 - [N2920: after a restore, a returning member does not hand over the mail of its last seconds](N2920-last-seconds-are-not-handed-over.md)
 - [N2921: one post in 64 that 0.5.0 stored passes for handed over](N2921-old-tag-passes-for-handed-over.md)
 - [N3002: a loss brings back mail that a briefly shorter retention deleted](N3002-brief-retention-is-forgotten.md)
 - [N3201: a long text was printed twice, though the swarm had the whole message](N3201-long-text-is-shown-twice.md)
-- [N3220: a member's enrolment, and then a change by a second admin on 0.5.0, holds a group's posts](N3220-book-note-stops-a-groups-posts.md)
 - [N3226: members' timers differ if an admin steps down before posting](N3226-timer-differs-after-stepping-down.md)
 - [N3228: a deleted answer's note and position go again after a loss](N3228-deleted-answer-keeps-its-position.md)
 - [N3360: a second loss revives expired mail from a log that had been handed over](N3360-second-loss-revives-what-a-member-offered.md)
@@ -466,10 +469,8 @@ The older bugs above are not counted. Fixes caused 79 of the new ones: N2061, N2
 - [N1835: small faults of backups and linked devices](N1835-small-faults-of-backups-and-links.md)
 - [N1847: posts are sealed to a device that their author knows to be shut out](N1847-posts-sealed-to-shut-out-device.md)
 - [N1874: with reserves, losing two of five nodes ended the directory](N1874-two-of-five-end-the-directory.md)
-- [N1875: a second folder undid settings made in mid-upgrade](N1875-folder-undoes-mid-upgrade-settings.md)
 - [N1921: one lost packet could cost a sender on TCP its guard](N1921-lost-packet-costs-a-tcp-sender-its-guard.md)
 - [N2103: restore revives expired mail](N2103-restore-revives-expired-mail.md)
-- [N2640: an admin on 0.5.0 takes a sign-out note away](N2640-old-admin-takes-sign-out-note-away.md)
 - [N2661: a check of names showed a storage node who was sending](N2661-check-of-names-shows-the-sender.md)
 - [N2704: a loss revives mail that expired during an outage, or that was repeated](N2704-served-time-lags.md)
 - [N2706: a hand-over discarded the posts of a group that had changed over 64 times](N2706-busy-groups-posts.md)
@@ -479,7 +480,6 @@ The older bugs above are not counted. Fixes caused 79 of the new ones: N2061, N2
 - [N2903: a timer or block from a fast clock beat a later one on another device](N2903-fast-clock-beats-a-later-decision.md)
 - [N3227: a registrar's other device enrolled it in another organisation](N3227-registrars-other-device-enrols-it-elsewhere.md)
 - [N3240: a directory node at a new address took the lead, and locked the operator out](N3240-moved-directory-node-takes-the-lead.md)
-- [N3362: in mid-upgrade, `retire` hung on a dead node](N3362-dead-nodes-retirement-hangs.md)
 
 **Fixed**
 

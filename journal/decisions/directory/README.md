@@ -14,3 +14,4 @@
 - [Asking the members, afresh](status.md)
 - [The operator's decisions, as facts that merge](operator-facts.md)
 - [Seven things that a node took for granted](what-nodes-assumed.md)
+- [One level of the protocol](one-level.md)

@@ -132,10 +132,4 @@ mod tests {
     fn no_reader_takes_the_place_of_one_that_had_no_name() {
         assert_eq!([slowest_after_upgrade(&[3]), slowest_after_upgrade(&[3, 5])], [3, 3]);
     }
-
-    #[test]
-    #[should_panic(expected = "N2503")]
-    fn open_n2503_a_reader_that_had_no_name_is_not_waited_for_beside_itself() {
-        assert_eq!(slowest_after_upgrade(&[3]), 5, "N2503");
-    }
 }
