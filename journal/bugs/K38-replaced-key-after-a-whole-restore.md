@@ -1,6 +1,6 @@
 # A wholly restored network answers a replaced operator's key
 
-Status: open
+Status: fixed as far as it can be
 
 **Known** from the documents' caveats. In the simulator, every node is restored from before `network replace-key`, and the old key is answered again.
 
@@ -12,3 +12,5 @@ Only something outside the backups can tell them. One node that was not restored
 Workers who had seen the replacement refuse a history that the old key begins.
 
 **Test**, expected to fail: `seized::open_k38_a_replaced_key_…` in the simulator.
+
+**In 0.7.0.** A restore from files now [serves nothing until the operator has spoken](../decisions/directory/a-copy-is-no-witness.md). So the operator cannot forget the command that puts the key back. Whoever has the replaced key can still speak first, since nothing in the backup names the later one.

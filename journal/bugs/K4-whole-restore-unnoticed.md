@@ -1,6 +1,6 @@
 # A restore of every node, with no command, goes unnoticed
 
-Status: partly fixed
+Status: fixed as far as it can be
 
 **Found by** the manual's own caveat. The tester of known bugs (a model) showed it on real processes.
 
@@ -41,3 +41,5 @@ One member's later disk costs no mail, [before](K4-later-disk-wins-without-new-h
 
 **Test.** `the_status_tells_a_restore_of_everything_from_a_restart_if_it_has_seen_a_later_map`, in the operator's tests. `known/k4b_whole_restore_unnoticed` has no evidence but the sender's.
 `a_restore_that_a_stranger_proves_to_another_shard_…` and `a_member_who_holds_a_lost_map_…` are in the simulator's group tests.
+
+**In 0.7.0.** A restore from files now [serves nothing until the operator has spoken](../decisions/directory/a-copy-is-no-witness.md). Images of the disks still look like a power cut.

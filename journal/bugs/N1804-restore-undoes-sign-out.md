@@ -1,6 +1,6 @@
 # A restore of every node undoes sign-outs and revocations
 
-Status: partly fixed
+Status: fixed as far as it can be
 
 **Known** from the threat model.
 
@@ -26,3 +26,5 @@ One who signs the owner out in that time stays until the owner uses the phrase: 
 Locks that 0.5.0 took have no postmark, and a shard that has since lost every disk cannot check one. The staff book and groups keep a thief's key that they have heard of, until the owner signs out again with the phrase.
 
 **Tests.** `regressions/known/restore_undoes_sign_out`, `a_thief_who_is_first_to_lock_after_a_restore_…` in the simulator, and `only_an_earlier_postmark_…`. `open_n1804_…` shows what is left, and is expected to fail.
+
+**In 0.7.0.** A restore from files now [serves nothing until the operator has spoken](../decisions/directory/a-copy-is-no-witness.md). A sign-out that neither a directory node's own disk nor the operator's folder has is left only on devices.

@@ -5,7 +5,6 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 ## Open
 
 - [A read guard can mark a mailbox's reader, and one node can guess from timing](K34-marking-and-timing.md)
-- [A wholly restored network answers a replaced operator's key](K38-replaced-key-after-a-whole-restore.md)
 - [Retired directory keys can deceive a worker who missed the hand-over](K38-retired-directory-keys.md)
 - [A deleted message's `--id` can test a guess at its text](K43-deleted-id-tests-a-guess.md)
 - [A head's size can test a guess at its text](K43-guesses-at-a-text.md)
@@ -15,7 +14,6 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 
 - [K44 to K46: links that are slow, throttled or reordered](K44-K46-throttled-links.md)
 - [K51: mail from before a sign-out or a revocation can lose its name](K51-earlier-mail-loses-its-name.md)
-- [A restore of every node, with no command, goes unnoticed](K4-whole-restore-unnoticed.md)
 - [K23 and N165: a process that was suspended, or had no link, stopped all sending](K23-one-process-stops-sending.md)
 - [In a storm a post takes over five seconds to reach followers](K30-hot-group-posts-late.md)
 - [A file for a full mailbox resumed after four minutes](K31-file-for-full-mailbox.md)
@@ -32,6 +30,9 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 
 Each entry argues why the rest is a limit.
 
+- [A wholly restored network answers a replaced operator's key](K38-replaced-key-after-a-whole-restore.md)
+- [N1804: a restore of every node undoes sign-outs and revocations](N1804-restore-undoes-sign-out.md)
+- [A restore of every node, with no command, goes unnoticed](K4-whole-restore-unnoticed.md)
 - [N2503: readers from version 8 of the store held timed mail for 14 days](N2503-nameless-readers-hold-timers.md)
 - [A restored device had no groups after its swarm's loss](K14-restored-device-has-no-groups.md)
 - [A post could be shown under a removed person's key](K36-post-under-removed-key.md)
@@ -40,6 +41,8 @@ Each entry argues why the rest is a limit.
 
 ## Fixed
 
+- [N4014: the status stayed Healthy after every guard's port was closed](N4014-healthy-behind-a-closed-port.md)
+- [N3240: a directory node at a new address took the lead, and locked the operator out](N3240-moved-directory-node-takes-the-lead.md)
 - [N3362: in mid-upgrade, `retire` hung on a dead node](N3362-dead-nodes-retirement-hangs.md)
 - [N1875: a second folder undid settings made in mid-upgrade](N1875-folder-undoes-mid-upgrade-settings.md)
 - [N3220: a member's enrolment, and then a change by a second admin on 0.5.0, holds a group's posts](N3220-book-note-stops-a-groups-posts.md)
@@ -460,7 +463,6 @@ The older bugs above are not counted. Fixes caused 79 of the new ones: N2061, N2
 
 **Partly fixed**
 
-- [N1804: a restore of every node undoes sign-outs and revocations](N1804-restore-undoes-sign-out.md)
 - [N1806: a returning member handed over mail that had expired](N1806-returning-member-revives-expired-mail.md)
 - [N1808: two full disks and a lost leader stop reads](N1808-full-disks-stop-reads.md)
 - [N1820: a restored backup sent to a name's former address](N1820-backup-sends-to-former-address.md)
@@ -479,7 +481,6 @@ The older bugs above are not counted. Fixes caused 79 of the new ones: N2061, N2
 - [N2821: outsiders post to a revoked member who enrolled after joining](N2821-late-enrolment-goes-untold.md)
 - [N2903: a timer or block from a fast clock beat a later one on another device](N2903-fast-clock-beats-a-later-decision.md)
 - [N3227: a registrar's other device enrolled it in another organisation](N3227-registrars-other-device-enrols-it-elsewhere.md)
-- [N3240: a directory node at a new address took the lead, and locked the operator out](N3240-moved-directory-node-takes-the-lead.md)
 
 **Fixed**
 

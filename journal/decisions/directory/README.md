@@ -15,3 +15,4 @@
 - [The operator's decisions, as facts that merge](operator-facts.md)
 - [Seven things that a node took for granted](what-nodes-assumed.md)
 - [One level of the protocol](one-level.md)
+- [A copy is no witness](a-copy-is-no-witness.md)
