@@ -8,13 +8,13 @@ import time
 
 from local_network import CONTROL, PROGRAM, Worker, need, verdict, within
 from releases import OLD
-from rig import back_up_everything, found, op, settle
+from rig import found, op, settle
 
 machines = sum(found(program=OLD), [])
-back_up_everything(machines)
 for machine in machines:
     machine.stop()
 for machine in machines:
+    machine.back_up()
     machine.start(PROGRAM)
 settle().must()
 owner = Worker()

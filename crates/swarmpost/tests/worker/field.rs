@@ -265,6 +265,42 @@ fn a_send_with_a_revoked_invite_says_so_and_stays_queued() {
 }
 
 #[test]
+fn a_device_of_another_level_is_told_which_end_to_update_and_keeps_its_mail() {
+    use swarmpost_service::{Event, LinkAction, LinkEvent};
+    use swarmpost_wire::link::Notice;
+    let later = (Notice::OtherLevel(swarmpost_wire::LEVEL + 1), 3, "Update this program");
+    for (refusal, code, advice) in [later, (Notice::NoLevel, 5, "relays run an older Swarmpost")] {
+        let mut world = World::stopped();
+        let (alice, runtime) = (world.worker("alice"), tokio::runtime::Runtime::new().unwrap());
+        for relay in world.network.nodes_with(swarmpost_map::NodeRole::Relay) {
+            let folder = std::path::PathBuf::from(world.path(&format!("network/nodes/{relay}")));
+            let key = swarmpost_node::files::read_key(&folder.join("node.key")).unwrap();
+            let genesis = swarmpost_node::files::read_network(&folder.join("network.toml")).unwrap();
+            let card = genesis.nodes.into_iter().find(|card| card.contact.key == key.public()).unwrap();
+            let ((sender, mut events), refusal) = (tokio::sync::mpsc::channel(64), refusal.clone());
+            runtime.spawn(async move {
+                let socket = swarmpost_net::WorkerLinks::bind(card.contact.address).unwrap();
+                let links = swarmpost_net::WorkerLinks::new(&key, socket, 8, sender).unwrap();
+                while let Some(event) = events.recv().await {
+                    if let Event::Link(link, LinkEvent::Opened(_)) = event {
+                        links.act(link, LinkAction::Notice(refusal.clone()));
+                        links.act(link, LinkAction::Close);
+                    }
+                }
+            });
+        }
+        alice.ok(&["send", &alice.address, "kept", "--timeout", "0"]);
+        alice.fails(&["--json", "fetch", "--timeout", "8"], code, advice);
+
+        drop(runtime);
+        world.up();
+        alice.ok(&["sync"]);
+        assert_eq!(texts(&alice.json(&["history"])), ["kept"]);
+        assert_eq!(alice.json(&["outbox"]).len(), 0);
+    }
+}
+
+#[test]
 fn a_change_to_a_group_with_a_revoked_invite_stands_and_is_not_called_refused() {
     let world = World::running();
     let (alice, bob, network) = (world.worker("alice"), world.worker("bob"), world.path("network"));
