@@ -9,7 +9,7 @@ import subprocess
 import time
 
 from local_network import CONTROL, Worker, each, need, verdict, within
-from rig import Machine, admit, found, random_file, restore_everything, run, settle, spawn
+from rig import Machine, admit, found, random_file, restore_images, run, settle, spawn
 
 RETENTION, BYTES = 25, 20_000_000
 _, _, (away, *restored) = found()
@@ -38,7 +38,7 @@ need([line["state"] for line in sender("history", reader.address).lines("message
 need(sender.send(reader.address, "a text"), "the text was not saved")
 time.sleep(2)
 each(lambda one: one.stop(signal.SIGKILL), [away, *restored])
-restore_everything(restored)
+restore_images(restored)
 need(within(30, lambda: run("node", "declare-lost", number).code == 0), "it was not declared lost")
 admit(Machine("new"))
 need(within(90, lambda: run("network", "accept-loss", "all", "--yes").code == 0), "no loss was accepted")

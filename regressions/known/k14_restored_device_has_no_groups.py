@@ -2,7 +2,7 @@
 Promises: G6, W15, W26. Control: the nodes are not restored."""
 
 from local_network import CONTROL, Worker, group, need, verdict
-from rig import at, back_up_everything, found, op, restore_everything, settle
+from rig import at, back_up_everything, found, op, restore_images, settle
 
 machines = sum(found(), [])
 admin, member = Worker(), Worker()
@@ -10,7 +10,7 @@ back_up_everything(machines)
 group("team", admin, [member])
 member("sync").must()
 if not CONTROL:
-    restore_everything(machines)
+    restore_images(machines)
     op("network", "new-history", "--yes").must()
     settle().must()
 # The group's first post was lost too, and goes again only once the admin has vouched.

@@ -22,7 +22,7 @@ op("node", "retire", *numbers[:3]).must()
 need(within(30, lambda: not any(map(Machine.running, old))), "the retired nodes never ended")
 need(Worker().send(reader.address, "after the move"), "the new swarm takes no mail")
 for member in old[: 0 if CONTROL else 3]:
-    member.restore()
+    member.restore_image()
 rest = [machine for machine in (*directory, *relays, *new) if machine not in site]
 for machine in rest:
     machine.tell(signal.SIGSTOP)

@@ -2,7 +2,7 @@
 Control: the nodes are not restored."""
 
 from local_network import CONTROL, Worker, group, verdict
-from rig import at, back_up_everything, found, op, restore_everything, settle
+from rig import at, back_up_everything, found, op, restore_images, settle
 
 machines = sum(found(), [])
 admin, member, removed = Worker(), Worker(), Worker()
@@ -10,7 +10,7 @@ group("team", admin, [member, removed])
 back_up_everything(machines)
 admin("group", "remove", "team", removed.address, "--wait").must()
 if not CONTROL:
-    restore_everything(machines)
+    restore_images(machines)
     op("network", "new-history", "--yes").must()
     settle().must()
 at(member, "sync")

@@ -2,7 +2,7 @@
 Control: the nodes are not restored."""
 
 from local_network import CONTROL, Worker, group, verdict
-from rig import at, back_up_everything, found, op, restore_everything, settle
+from rig import at, back_up_everything, found, op, restore_images, settle
 
 machines = sum(found(), [])
 admin, member, former = Worker(), Worker(), Worker()
@@ -13,7 +13,7 @@ for worker in former, member:
 back_up_everything(machines)
 admin("group", "remove", "team", former.address, "--wait").must()
 if not CONTROL:
-    restore_everything(machines)
+    restore_images(machines)
     op("network", "new-history", "--yes").must()
     settle().must()
 at(former, "group", "remove", "team", admin.address, "--wait", "--timeout", 15)

@@ -19,7 +19,7 @@ op("node", "retire", number).must()
 need(within(30, lambda: not retired.running()), "the retired node never ended")
 op("network", "set", "--mailbox-bytes", 123_456_789).must()
 before = op("network", "log").must().out.splitlines()
-restored.restore()
+restored.restore_image()
 rest = *new, *relays, *members
 for machine in rest:
     machine.tell(signal.SIGSTOP)

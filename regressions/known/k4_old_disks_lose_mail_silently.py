@@ -17,7 +17,7 @@ op("network", "status")
 for member in members[:3]:
     member.stop(signal.SIGKILL)
 for member in members[: 2 if CONTROL else 3]:
-    member.restore()
+    member.restore_image()
 for member in members:
     member.start()
 status = settle("40s")

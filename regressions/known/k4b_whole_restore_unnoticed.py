@@ -2,7 +2,7 @@
 operator are both told of the loss. Promises: B6, C9, O2. Control: the operator runs `new-history`."""
 
 from local_network import CONTROL, NET, Worker, need, verdict, within
-from rig import back_up_everything, found, op, restore_everything, settle, told
+from rig import back_up_everything, found, op, restore_images, settle, told
 
 machines = sum(found(), [])
 sender, reader = Worker(), Worker()
@@ -11,7 +11,7 @@ back_up_everything(machines)
 need(sender.send(reader.address, "after the backup"), "the send was not saved")
 for name in "commits-seen", "entries-seen":
     (NET / name).unlink(missing_ok=True)  # As if no status had run since the backup.
-restore_everything(machines)
+restore_images(machines)
 if CONTROL:
     op("network", "new-history", "--yes").must()
 settle("40s")

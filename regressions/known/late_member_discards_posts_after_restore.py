@@ -8,7 +8,7 @@ Their authors never return; the admins, who read, put the records back.
 import signal
 
 from local_network import CONTROL, Worker, each, group, need, verdict, within
-from rig import back_up_everything, found, restore_everything, run, settle
+from rig import back_up_everything, found, restore_images, run, settle
 
 directory, relays, members = found()
 away, *restored = machines = members + directory + relays
@@ -19,7 +19,7 @@ for author, admin in pairs:
     need(author.send("team", "post") and author.send(admin.address, "text"), "a send was not saved")
 each(lambda one: one.stop(signal.SIGKILL), machines, len(machines))
 away.reboot()
-restore_everything(restored)
+restore_images(restored)
 need(within(60, lambda: run("check").code == 0), "the restored network does not serve")
 
 

@@ -2,7 +2,7 @@
 Control: the reader runs `fetch` before `save`."""
 
 from local_network import CONTROL, Worker, need, verdict, within
-from rig import at, back_up_everything, found, op, random_file, restore_everything, settle
+from rig import at, back_up_everything, found, op, random_file, restore_images, settle
 
 machines = sum(found(), [])
 sender, reader = Worker(), Worker()
@@ -11,7 +11,7 @@ back_up_everything(machines)
 at(sender, "send", reader.address, "the map", "--file", random_file(100_000), "--wait").must()
 reader("fetch").must()
 row = reader("history", "--waiting").lines("message")[0]["row"]
-restore_everything(machines)
+restore_images(machines)
 need(within(40, lambda: op("network", "new-history", "--yes").code == 0), "no new history")
 settle().must()
 if CONTROL:

@@ -4,7 +4,7 @@ head. The sender is told that the deleted file cannot go. Promises: B6, C9. Cont
 
 from browser import Browser, Tab, page_link
 from local_network import CONTROL, ROOT, Worker, need, verdict
-from rig import at, back_up_everything, found, op, random_file, restore_everything, settle
+from rig import at, back_up_everything, found, op, random_file, restore_images, settle
 
 machines = sum(found(), [])
 sender, reader, file = Worker(), Worker(), random_file(1_500_000)
@@ -19,7 +19,7 @@ sender("delete", deleted, "--file").must()
 for worker in sender, reader:
     worker("low-data", "on").must()
 reader("sync").must()
-restore_everything(machines)
+restore_images(machines)
 if CONTROL:
     op("network", "new-history", "--yes").must()
 settle("40s")

@@ -15,7 +15,7 @@ need(sender.send(reader.address, "before"), "mail does not flow")
 each(lambda one: one.stop(signal.SIGKILL), machines, 20)
 for machine in machines:
     machine.back_up()
-    machine.reboot() if CONTROL else machine.restore(as_files=True)
+    machine.reboot() if CONTROL else machine.restore()
 each(Machine.start, machines)
 if not CONTROL:
     if not within(40, lambda: "network resume" in op("network", "status").out):
@@ -32,7 +32,7 @@ if texts != ["before", "after"] or "loss" in told(fetched):
     verdict(False, f"the reader has {texts}, and is told {told(fetched)}")
 
 for machine in machines:
-    machine.restore(as_files=True)
+    machine.restore()
 each(Machine.start, machines)
 again = op("network", "resume", "--yes", "--timeout", "40s")
 verdict(again.code == 3 and "new-history" in again.err, f"after a restore, `resume` exits with {again.code}")

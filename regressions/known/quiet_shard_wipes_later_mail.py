@@ -8,7 +8,7 @@ import signal
 import time
 
 from local_network import CONTROL, Worker, each, need, verdict, within
-from rig import Machine, admit, found, restore_everything, run, settle
+from rig import Machine, admit, found, restore_images, run, settle
 
 directory, relays, members = found(settings=("--retention", "3s"))
 away, *restored = machines = members + directory + relays
@@ -31,7 +31,7 @@ send_to_all("after the backup")
 time.sleep(3)
 each(lambda one: one.stop(signal.SIGKILL), machines, len(machines))
 away.reboot()
-restore_everything(restored)
+restore_images(restored)
 need(within(60, lambda: run("node", "declare-lost", number).code == 0), "it was not declared lost")
 need(within(60, lambda: run("network", "new-history", "--yes").code == 0), "no new history began")
 admit(Machine("new"))

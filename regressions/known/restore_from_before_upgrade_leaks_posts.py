@@ -8,7 +8,7 @@ import time
 import local_network as kit
 from local_network import CONTROL, PROGRAM, Worker, each, group, need, run, verdict, within
 from releases import NEW, OLD
-from rig import Machine, found, restore_everything
+from rig import Machine, found, restore_images
 
 Team = tuple[Worker, Worker, Worker]
 
@@ -63,7 +63,7 @@ kit.PROGRAM = NEW
 upgrade(machines)
 time.sleep(10)
 each(remove, teams, 4)
-restore_everything(machines)
+restore_images(machines)
 if CONTROL:
     run("network", "new-history", "--yes").must()
 need(within(60, lambda: run("check").code == 0), "the network does not serve")

@@ -21,7 +21,7 @@ time.sleep(3)
 each(lambda one: one.stop(signal.SIGKILL), [witness, *restored], 20)
 witness.reboot()
 for one in restored:
-    one.restore(as_files=True)
+    one.restore()
 for one in [witness] * CONTROL + restored:
     one.start()
 time.sleep(10)

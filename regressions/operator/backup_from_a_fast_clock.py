@@ -36,7 +36,7 @@ settle("30s").must()
 run("network", "pass", "rotate").must()
 need(all(each(lambda worker: worker.send(worker.address, "after the loss"), workers)), "no mail was saved")
 time.sleep(max(0, backed_up + 27 - time.monotonic()))
-each(Machine.restore, directory)
+each(Machine.restore_image, directory)
 each(Machine.start, directory)
 if settle("15s").code:
     op("node", "declare-lost", *gone)

@@ -23,7 +23,7 @@ need(
 )
 need(all(each(lambda reader: reader.send(reader.address, "saved", 30), readers)), "mail was not saved")
 each(lambda machine: machine.switch_off(signal.SIGKILL), storage)
-each(Machine.restore, storage[: 2 if CONTROL else 4])
+each(Machine.restore_image, storage[: 2 if CONTROL else 4])
 each(Machine.start, storage)
 status = settle("20s")
 op("swarm", "show", "swarm1")

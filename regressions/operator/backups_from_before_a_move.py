@@ -32,7 +32,7 @@ if CONTROL:
 
 say("every storage disk is lost; the old nodes have backups, and the new ones have none")
 each(lambda machine: machine.switch_off(signal.SIGKILL), old + new)
-each(Machine.restore, old)
+each(Machine.restore_image, old)
 each(lambda machine: shutil.rmtree(machine.folder / "data"), new)
 each(Machine.start, old + new)
 for attempt in range(6):

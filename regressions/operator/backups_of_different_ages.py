@@ -29,7 +29,7 @@ op("network", "accept-loss", "swarm1", "--yes").must()
 settle("30s").must()
 need(all(each(lambda worker: worker.send(worker.address, "after the loss"), workers)), "no mail was saved")
 fleet = relays + storage[3:] + new
-each(Machine.restore, directory)
+each(Machine.restore_image, directory)
 each(Machine.stop, fleet)
 each(Machine.start, directory)
 time.sleep(3)

@@ -16,7 +16,7 @@ each(Machine.start, machines)
 settle().must()
 op("network", "set", "--retention", "14d", "--dns-name", "localhost:1").must()
 each(lambda machine: machine.switch_off(signal.SIGKILL), machines)
-each(Machine.restore, machines)
+each(Machine.restore_image, machines)
 for machine in machines:
     if machine is not gone:
         machine.start()

@@ -14,7 +14,7 @@ directory, relays, storage = found(relays=9)
 traffic, machines = Traffic(4), directory + relays + storage
 each(Machine.stop, machines, 20)
 each(Machine.back_up, machines)
-each(Machine.restore, machines)
+each(Machine.restore_image, machines)
 each(Machine.start, [machine for machine in machines if CONTROL or machine is not relays[-1]])
 spawn(PROGRAM, "network", "monitor", "--listen", f"{IP}:19402", stdout=subprocess.DEVNULL)
 time.sleep(15)

@@ -23,7 +23,7 @@ time.sleep(3)
 
 say("a power cut, which takes the directory's disks")
 each(lambda machine: machine.switch_off(signal.SIGKILL), directory + relays + storage)
-each(Machine.restore, directory)
+each(Machine.restore_image, directory)
 if not CONTROL:
     each(lambda machine: shutil.rmtree(machine.folder / "data"), directory)
 each(Machine.start, directory)

@@ -23,7 +23,7 @@ op("network", "admit", later.folder).must()
 op("node", "set-site", "d", "--host", "s6").must()
 settle().must()
 each(Machine.switch_off, [first, later])
-each(Machine.restore, machines, 20)
+each(Machine.restore_image, machines, 20)
 each(Machine.start, machines, 20)
 time.sleep(18)
 op("network", "status")
@@ -32,7 +32,7 @@ if CONTROL:
     op("network", "new-history", "--yes").must()
 evicted = op("node", "evict", "--site", "d", "--yes").code
 op("network", "new-history", "--yes").must()
-later.restore()
+later.restore_image()
 later.start()
 op("network", "admit", *(m.folder for m in machines + [first, later])).must()
 status = settle().code

@@ -24,7 +24,7 @@ def back_up(machines, label):
 
 def restore(machines, label):
     each(lambda machine: machine.switch_off(signal.SIGKILL), machines)
-    each(lambda machine: machine.restore(label), machines)
+    each(lambda machine: machine.restore_image(label), machines)
     each(Machine.start, machines)
     op("network", "new-history", "--yes", "--timeout", "60s").must()
 

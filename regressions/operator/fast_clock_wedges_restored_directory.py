@@ -35,7 +35,7 @@ op("network", "accept-loss", "swarm1", "--yes").must()
 settle("30s").must()
 run("network", "pass", "rotate").must()
 need(all(each(lambda worker: worker.send(worker.address, "after the loss"), workers)), "no mail was saved")
-each(Machine.restore, directory)
+each(Machine.restore_image, directory)
 each(Machine.start, directory)
 steps = []
 if (status := settle("15s")).code:

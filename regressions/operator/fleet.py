@@ -106,10 +106,13 @@ class Machine:
         """docs/operator/nodes.md: leave `keys/` out of backups."""
         copy_image(self.folder, ROOT / label / self.name, ignore=None if keys else shutil.ignore_patterns("keys"))
 
-    def restore(self, label="backup"):
+    def restore(self, label="backup", copy=shutil.copytree):
         self.switch_off(signal.SIGKILL)
         shutil.rmtree(self.folder)
-        copy_image(ROOT / label / self.name, self.folder)
+        copy(ROOT / label / self.name, self.folder)
+
+    def restore_image(self, label="backup"):
+        self.restore(label, copy_image)
 
     def log(self):
         return (ROOT / f"{self.name}.log").read_text()

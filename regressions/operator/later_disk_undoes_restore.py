@@ -33,14 +33,14 @@ late = storage[-1]
 each(lambda machine: machine.switch_off(signal.SIGKILL), machines)
 late.back_up("later", keys=True)
 
-each(Machine.restore, machines)
+each(Machine.restore_image, machines)
 each(Machine.start, machines)
 need(within(60, lambda: op("network", "new-history", "--yes").code == 0), "no new history began")
 settle().must()
 need(all(each(lambda reader: reader.send(reader.address, "saved after the restore"), readers)), "mail was not saved")
 
 say("one member starts on its later disk")
-late.restore("later")
+late.restore_image("later")
 late.start()
 time.sleep(20)
 aside = {machine.name: len(list(machine.folder.glob("data/set-aside/*"))) for machine in storage}

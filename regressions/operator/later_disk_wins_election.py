@@ -31,7 +31,7 @@ late = storage[-1]
 each(lambda machine: machine.switch_off(signal.SIGKILL), machines)
 late.back_up("later", keys=True)
 
-each(Machine.restore, machines)
+each(Machine.restore_image, machines)
 each(Machine.start, machines)
 need(within(60, lambda: op("network", "new-history", "--yes").code == 0), "no new history began")
 settle().must()
@@ -39,7 +39,7 @@ need("14d" in op("network", "set").out.replace(" days", "d"), "the retention is 
 need(all(each(lambda reader: reader.send(reader.address, "saved after the restore"), readers)), "mail was not saved")
 
 say("one member starts on its later disk")
-late.restore("later")
+late.restore_image("later")
 late.start()
 time.sleep(15)
 say("set aside:", {machine.name: len(list(machine.folder.glob("data/set-aside/*"))) for machine in storage})

@@ -39,7 +39,7 @@ need(
 power_cut(machines)
 late.back_up("later", keys=True)
 
-each(Machine.restore, machines)
+each(Machine.restore_image, machines)
 each(Machine.start, machines)
 settle()
 need(
@@ -48,7 +48,7 @@ need(
 time.sleep(3)
 
 power_cut(machines)
-late.restore("later")
+late.restore_image("later")
 each(Machine.start, directory + relays + [late])
 if CONTROL:
     pass

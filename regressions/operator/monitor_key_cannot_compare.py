@@ -22,7 +22,7 @@ need(all(each(lambda worker: worker.send(worker.address, "later"), workers)), "n
 time.sleep(2)
 op("network", "status", "--dir", folder).must()
 say("entries-seen has changed:", first and first != (folder / "entries-seen").read_bytes(), first and first[:200])
-each(Machine.restore, machines)
+each(Machine.restore_image, machines)
 each(Machine.start, machines)
 status = op("network", "status", "--dir", folder, "--wait", "40s")
 need(all(each(lambda worker: worker.restored().fetch(5) == ["before"], workers)), "the later mail was not lost")

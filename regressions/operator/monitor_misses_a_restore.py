@@ -20,7 +20,7 @@ op("network", "status", "--dir", ROOT / "monitor", "--wait", "30s").must()
 time.sleep(6)
 each(Machine.switch_off, machines, 20)
 if not CONTROL:
-    each(Machine.restore, machines)
+    each(Machine.restore_image, machines)
 each(Machine.start, machines)
 settle()
 status = op("network", "status", "--dir", ROOT / "monitor").code

@@ -23,7 +23,7 @@ owner("sign-out").must()
 time.sleep(2)
 settle()
 need(list(NET.glob("deposits/[0-9]*")), "the folder has no deposit")
-each(Machine.restore, machines, 20)
+each(Machine.restore_image, machines, 20)
 each(Machine.start, machines)
 time.sleep(5)
 for folder in [NET, ROOT / "second"] if CONTROL else [ROOT / "second", NET]:

@@ -28,7 +28,7 @@ for restore in range(1, 6):
     sender("send", reader.address, "before", "--wait").must()
     say("everything is restored")
     each(lambda machine: machine.switch_off(signal.SIGKILL), machines)
-    each(Machine.restore, machines)
+    each(Machine.restore_image, machines)
     each(Machine.start, machines)
     told = op("network", "new-history", "--yes", "--timeout", "60s")
     settle("20s")

@@ -21,7 +21,7 @@ run("network", "pass", "rotate").must()
 run("network", "pass", "revoke", 1).must()
 if "--shorter" in sys.argv:
     op("network", "set", "--retention", "1d", "--replace-after", "50m", "--yes").must()
-each(Machine.restore, machines)
+each(Machine.restore_image, machines)
 each(Machine.start, machines)
 settle("30s")
 steps = [("set", "--dns-name", "new.localhost:443", "--replace-after", "6h"), ("new-history", "--yes")]

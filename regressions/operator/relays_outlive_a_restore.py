@@ -18,7 +18,7 @@ op("network", "set", "--replace-after", "40m").must()
 need(sender.send(reader.address, "after the backup"), "no mail was saved")
 settle().must()
 each(lambda machine: machine.switch_off(signal.SIGKILL), machines)
-each(Machine.restore, machines)
+each(Machine.restore_image, machines)
 each(Machine.start, machines)
 status = settle().code
 if CONTROL:

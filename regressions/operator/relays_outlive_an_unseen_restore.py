@@ -20,7 +20,7 @@ need(sender.send(reader.address, "after the backup"), "no mail was saved")
 for name in "commits-seen", "entries-seen":
     (NET / name).unlink(missing_ok=True)  # As if no status had run since the backup.
 each(lambda machine: machine.switch_off(signal.SIGKILL), machines)
-each(Machine.restore, machines)
+each(Machine.restore_image, machines)
 each(Machine.start, machines)
 settle()
 if CONTROL:

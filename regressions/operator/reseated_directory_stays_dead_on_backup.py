@@ -47,7 +47,7 @@ op("network", "accept-loss", "directory", "--yes", "--timeout", "60s").must()
 time.sleep(3)
 if CONTROL:
     back_up()
-each(Machine.restore, left)
+each(Machine.restore_image, left)
 each(Machine.start, left)
 time.sleep(15)
 op("network", "status")

@@ -21,7 +21,7 @@ for number in range(1 if FEW and not CONTROL else 20):
     need(all(each(lambda worker: worker.send(worker.address, f"later {number}"), workers)), "no mail was saved")
 time.sleep(2)
 op("network", "status").must()
-each(Machine.restore, machines)
+each(Machine.restore_image, machines)
 each(Machine.start, machines)
 status = settle("5s")
 need(all(each(lambda worker: worker.restored().fetch(5) == ["before"], workers)), "the later mail was not lost")

@@ -27,7 +27,7 @@ for number in range(30):
     run("network", "set", "--replace-after", f"{40 + number}m").must()
 look().must()
 back_up("own")
-each(Machine.restore, machines)
+each(Machine.restore_image, machines)
 each(Machine.start, machines)
 need("gone back" in look().out, "the restore was not noticed")
 slow = {} if CONTROL else {"LD_PRELOAD": library[0], "FAKETIME": "-30m", "FAKETIME_DONT_FAKE_MONOTONIC": "1"}

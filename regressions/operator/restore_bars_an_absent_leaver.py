@@ -24,7 +24,7 @@ need(all(sender.send(one.address, "saved") for one in readers), "mail does not f
 op("node", "ready", name, "--wait", "60s").must()
 each(lambda one: one.switch_off(signal.SIGKILL), machines)
 
-each(Machine.restore, restored)
+each(Machine.restore_image, restored)
 each(Machine.start, restored)
 need(within(60, lambda: not op("node", "declare-lost", name).code), "it was not declared lost")
 need(within(60, lambda: not op("network", "new-history", "--yes").code), "no new history began")

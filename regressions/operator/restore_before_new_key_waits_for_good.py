@@ -17,7 +17,7 @@ each(Machine.start, machines)
 op("network", "status", "--wait", "60s").must()
 if not CONTROL:
     run("network", "replace-key").must()
-each(Machine.restore, machines, 20)
+each(Machine.restore_image, machines, 20)
 each(Machine.start, [machine for machine in machines if machine is not directory[2]])
 time.sleep(5)
 op("network", "status", "--timeout", "15s")

@@ -19,7 +19,7 @@ if not CONTROL:
 
 say("everything is restored on other machines")
 each(lambda machine: machine.switch_off(signal.SIGKILL), machines)
-each(Machine.restore, machines)
+each(Machine.restore_image, machines)
 for machine in machines:
     machine.address, settings = f"{fleet.IP}:{next(fleet._ports)}", machine.folder / "node.toml"
     settings.write_text(re.sub(r"(?m)^address = .*$", f'address = "{machine.address}"', settings.read_text()))

@@ -23,7 +23,7 @@ run("network", "pass", "rotate").must()
 op("network", "pass", "revoke", 1).must()
 settle("4s")
 each(Machine.switch_off, machines, 20)
-each(Machine.restore, machines)
+each(Machine.restore_image, machines)
 each(Machine.start, machines)
 settle("15s")
 codes = [time.sleep(5) or op("network", "status").code for _ in range(5)]

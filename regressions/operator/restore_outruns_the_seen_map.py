@@ -32,7 +32,7 @@ seen = status()["version"]
 
 say("everything is restored")
 each(lambda machine: machine.switch_off(signal.SIGKILL), machines)
-each(Machine.restore, machines)
+each(Machine.restore_image, machines)
 for machine in machines:
     if machine not in dead:
         machine.start()

@@ -12,7 +12,7 @@ from local_network import CONTROL, Worker, each, need, verdict
 
 def start_on(label):
     each(lambda machine: machine.switch_off(signal.SIGKILL), machines)
-    each(lambda machine: machine.restore(label), machines)
+    each(lambda machine: machine.restore_image(label), machines)
     for machine in machines:
         machine.start()
         time.sleep(0.3)

@@ -30,7 +30,7 @@ thief = Worker()
 rotate_and_revoke(2)
 need(not works(thief), "pass 2 still works")
 each(Machine.switch_off, machines, 20)
-each(Machine.restore, machines, 20)
+each(Machine.restore_image, machines, 20)
 each(Machine.start, machines)
 settle()
 if CONTROL:

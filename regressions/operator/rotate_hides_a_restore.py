@@ -16,7 +16,7 @@ sender, reader = Worker(), Worker()
 need(sender.send(reader.address, "after the backup"), "no mail was saved")
 settle().must()
 each(Machine.switch_off, machines, 20)
-each(Machine.restore, machines)
+each(Machine.restore_image, machines)
 each(Machine.start, machines)
 need("gone back" in settle().out, "the restore was not noticed")
 if not CONTROL:

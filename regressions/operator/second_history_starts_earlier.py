@@ -25,7 +25,7 @@ each(Machine.stop, machines, 20)
 each(Machine.back_up, machines)
 for text, env in ("first", {} if CONTROL else {"LD_PRELOAD": str(ROOT / "fast.so")}), ("second", {}):
     each(lambda machine: machine.switch_off(signal.SIGKILL), machines)
-    each(Machine.restore, machines)
+    each(Machine.restore_image, machines)
     each(Machine.start, machines)
     need(spawn(PROGRAM, "network", "new-history", "--yes", env=env).wait() == 0, "new-history failed")
     status = settle()

@@ -46,4 +46,4 @@ The set is stored in the same file, so a copy does not become an original by wri
 The simulator's `schedules::copies` draws which directory node keeps its disk, whether it was off, and how often the copies reboot. Nothing may be served before the operator speaks, and a power cut must need nobody.
 `regressions/known/restored_majority_outruns_witness` and `moved_network_resumes` use real files.
 
-Tests of undeclared losses used to restore by copying. They now keep `progress` by a hard link, which is what an image does, so their verdicts are unchanged.
+Tests of undeclared losses used to restore by copying. They now keep `progress` by a hard link, which is what an image does, so their verdicts are unchanged. Scripts that run `new-history` at once still restore files.
