@@ -253,7 +253,17 @@ fn describe(status: Status) -> String {
     status.founding_waits_for.unwrap_or_else(|| {
         let unready: Vec<_> = status.nodes.iter().filter(|node| !node.ready).map(|node| node.node).collect();
         let leaderless = status.shards.iter().filter(|shard| shard.leader.is_none()).count();
-        format!("nodes that are not ready: {unready:?}; shards without a leader: {leaderless}")
+        let mut copies = status.shards.iter().flat_map(|shard| &shard.copies);
+        let why = copies.find_map(|copy| match &copy.health {
+            Some(swarmpost_wire::report::CopyHealth::Waiting(why)) => {
+                Some(format!("; {} says: {why}", copy.node))
+            }
+            _ => None,
+        });
+        format!(
+            "nodes that are not ready: {unready:?}; shards without a leader: {leaderless}{}",
+            why.unwrap_or_default()
+        )
     })
 }
 

@@ -103,7 +103,11 @@ async fn a_reader_gets_all_new_mail_after_every_disk_is_restored_from_a_backup()
         fleet.network.up().await.unwrap();
     };
     save(&sender, &letter(&bob, 1)).await;
-    while_all_are_off(r#"cp -a "$0" "$0.backup""#).await;
+    // As an image of the disk, which keeps the time of birth by which a directory node knows a copy.
+    while_all_are_off(
+        r#"cp -a "$0" "$0.backup" && { [ ! -e "$0/progress" ] || ln -f "$0/progress" "$0.backup"; }"#,
+    )
+    .await;
     for number in 2..=4 {
         save(&sender, &letter(&bob, number)).await;
     }

@@ -63,11 +63,16 @@ impl Site {
         nodes.into_iter().for_each(|node| self.node(node).start().unwrap());
     }
 
+    /// Copies a node's folder as an image of its disk would, so that a directory node takes it for its own.
     pub fn copy(&self, from: &str, to: &str) {
         std::fs::remove_dir_all(self.path(to)).ok();
         assert!(
             Command::new("cp").args(["-a", from, to]).current_dir(&self.folder).status().unwrap().success()
         );
+        let [from, to] = [from, to].map(|folder| self.path(&format!("{folder}/data/progress")));
+        if std::fs::remove_file(&to).is_ok() {
+            std::fs::hard_link(from, to).unwrap();
+        }
     }
 
     /// Copies the nodes' whole folders while they are off.

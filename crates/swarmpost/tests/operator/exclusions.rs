@@ -105,6 +105,8 @@ fn a_directory_from_its_keys_confirms_no_change_that_the_fleets_map_would_undo()
     site.until("network status", "not founded yet");
     site.fails("network set --retention 30d --timeout 5s", 4, "until the other nodes have started");
     site.start(RELAYS.chain(STORAGE));
+    site.until("network status", "network resume");
+    site.ok("network resume --yes");
     site.settle();
     site.ok("network pass revoke 1");
     assert!(!is_let_in(&first_invite));

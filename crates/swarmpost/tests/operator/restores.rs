@@ -437,9 +437,7 @@ fn a_network_that_starts_over_on_new_disks_keeps_its_settings_and_takes_nodes_fr
     site.until("network status", "not founded");
     site.ok("network admit h15 --timeout 60s");
     site.ok("network start-over --yes --timeout 60s");
-    // The feature level waits for n10, which is on the first roster and never starts.
-    let chosen = |text: &str| String::from_iter(text.lines().filter(|line| !line.starts_with("feature")));
-    assert_eq!(chosen(&site.ok("network set")), chosen(&settings));
+    assert_eq!(site.ok("network set"), settings);
 }
 
 #[test]

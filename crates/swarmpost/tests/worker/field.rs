@@ -275,7 +275,8 @@ fn a_device_of_another_level_is_told_which_end_to_update_and_keeps_its_mail() {
         for relay in world.network.nodes_with(swarmpost_map::NodeRole::Relay) {
             let folder = std::path::PathBuf::from(world.path(&format!("network/nodes/{relay}")));
             let key = swarmpost_node::files::read_key(&folder.join("node.key")).unwrap();
-            let genesis = swarmpost_node::files::read_network(&folder.join("network.toml")).unwrap();
+            let genesis =
+                swarmpost_node::files::read_network(world.path("network/network.toml").as_ref()).unwrap();
             let card = genesis.nodes.into_iter().find(|card| card.contact.key == key.public()).unwrap();
             let ((sender, mut events), refusal) = (tokio::sync::mpsc::channel(64), refusal.clone());
             runtime.spawn(async move {

@@ -118,7 +118,11 @@ impl NodeFolder {
 
     pub fn copy_data(&self, strike: usize) -> io::Result<()> {
         fs::create_dir_all(self.data())?;
-        copy_tree(&self.data(), &self.copy(strike), |from, to| fs::copy(from, to).map(drop))
+        // As an image of the disk, which keeps the time of birth by which a directory node knows a copy.
+        copy_tree(&self.data(), &self.copy(strike), |from, to| match from.ends_with("progress") {
+            true => fs::hard_link(from, to),
+            false => fs::copy(from, to).map(drop),
+        })
     }
 
     pub fn restore_data(&self, strike: usize) -> io::Result<()> {
