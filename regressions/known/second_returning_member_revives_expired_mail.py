@@ -24,6 +24,7 @@ need(within(30, lambda: run("node", "declare-lost", *numbers).code == 0), "they 
 admit(Machine("t1"), Machine("t2"))
 need(within(90, lambda: run("network", "accept-loss", "all", "--yes").code == 0), "no loss was accepted")
 settle().must()
+need("last copy" in run("network", "status").out, "the status advises retiring the nodes that have the last copy")
 
 
 def bring_back(member: Machine) -> None:

@@ -98,6 +98,11 @@ impl Epochs {
         })
     }
 
+    /// Whether a member could still hand over what the last loss took, to a log that has `expired` so far.
+    pub fn awaits_hand_over(&self, expired: u64) -> bool {
+        self.last_loss().is_some_and(|loss| !self.has_outlived(loss.name, false, expired))
+    }
+
     /// Whether lost mail has come back after a loss that is not yet [`Epochs::LISTED_FOR`] old.
     pub fn is_healing(&self, now: Date) -> bool {
         let Some(place) = self.listed.iter().rposition(|epoch| epoch.loss.is_some()) else { return false };
@@ -140,4 +145,77 @@ fn has_expired(index: u64, later: &[Epoch], expired: u64) -> bool {
         }
     }
     index <= expired
+}
+
+#[cfg(test)]
+mod tests {
+    use swarmpost_base::codec;
+
+    use super::*;
+    use crate::{Kept, Start};
+
+    const DAY: u32 = 86_400;
+    const RETENTION: Duration = Duration::from_hours(14 * 24);
+
+    fn day(number: u32) -> Date {
+        Date(1_800_000_000 + number * DAY)
+    }
+
+    fn epoch(name: u8, kept: u64, on: u32, start: Start) -> Epoch {
+        let start = Some(Start { at: day(on), retention_seconds: 14 * DAY, ..start });
+        Epoch { name: EpochName([name; 4]), kept: Kept::new(kept, None), began: day(on), loss: None, start }
+    }
+
+    fn fate(epochs: &Epochs, name: u8, index: u64, time: Date) -> Fate {
+        epochs.fate(SavedAt { epoch: EpochName([name; 4]), term: 0, index, time }, &Lives::default())
+    }
+
+    #[test]
+    fn no_date_calls_mail_expired_and_none_counts_if_the_shard_was_watched() {
+        for (is_expiry_known, of_old_mail) in [(true, Fate::Lost), (false, Fate::InDoubt)] {
+            let mut epochs = Epochs::default();
+            epochs.begin(
+                epoch(1, 10, 100, Start { expired: 20, is_expiry_known, ..Start::default() }),
+                RETENTION,
+            );
+            assert_eq!([20, 21].map(|index| fate(&epochs, 0, index, day(99))), [Fate::Kept, Fate::Lost]);
+            assert_eq!([20, 21].map(|index| fate(&epochs, 0, index, day(0))), [Fate::Kept, of_old_mail]);
+            assert_eq!([0, 99].map(|on| fate(&epochs, 7, 1, day(on))), [Fate::InDoubt, Fate::Lost]);
+        }
+    }
+
+    #[test]
+    fn the_epochs_and_stubs_of_release_0_6_protect_their_mail_through_later_epochs() {
+        let released = (EpochName([1; 4]), Kept::new(10, None), 30 * DAY, Some(LossKind::Declared));
+        let bytes = codec::encode(&(EpochName::default(), vec![released], 15 * DAY, None::<u32>));
+        let mut epochs: Epochs = codec::decode(&bytes).unwrap();
+        assert_eq!(codec::encode(&epochs), bytes);
+        // The changelog has operators raise the retention for the upgrade.
+        epochs.begin(epoch(2, 90, 0, Start::default()), 4 * RETENTION);
+        epochs.begin(epoch(3, 0, 40, Start { expired: 50, ..Start::default() }), RETENTION);
+        assert_eq!([10, 20].map(|on| fate(&epochs, 0, 11, Date(on * DAY))), [Fate::Kept, Fate::Lost]);
+        assert_eq!([50, 51].map(|index| fate(&epochs, 1, index, Date(31 * DAY))), [Fate::Kept, Fate::Lost]);
+    }
+
+    #[test]
+    fn a_hand_over_is_possible_until_mail_that_came_back_has_expired() {
+        let (mut epochs, lost_in) = (Epochs::default(), EpochName([1; 4]));
+        epochs.begin(epoch(1, 10, 0, Start::default()), RETENTION);
+        assert!(!epochs.has_outlived(lost_in, false, u64::MAX));
+        assert!(!epochs.note_back(10) && epochs.note_back(30) && !epochs.note_back(31));
+        assert_eq!([29, 30].map(|expired| epochs.has_outlived(lost_in, false, expired)), [false, true]);
+        for (expired, is_outlived) in [(29, false), (30, true)] {
+            let mut burnt = epochs.clone();
+            burnt.begin(epoch(2, 0, 20, Start { expired, ..Start::default() }), RETENTION);
+            assert_eq!(burnt.has_outlived(lost_in, false, 99), is_outlived);
+        }
+    }
+
+    #[test]
+    fn a_clock_that_is_years_fast_after_a_reboot_has_no_epoch_forgotten() {
+        let mut epochs = Epochs::default();
+        (1..4).for_each(|name| epochs.begin(epoch(name, 10, name.into(), Start::default()), RETENTION));
+        epochs.begin(Epoch { began: day(4), ..epoch(4, 10, 999, Start::default()) }, RETENTION);
+        assert_eq!(fate(&epochs, 1, 11, day(1)), Fate::Lost);
+    }
 }

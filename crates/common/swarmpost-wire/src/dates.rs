@@ -132,6 +132,14 @@ mod tests {
     }
 
     #[test]
+    fn a_tag_that_release_0_5_drew_at_random_does_not_pass_for_handed_over() {
+        let now = WallTime(1_800_000_000_000);
+        let passes = |tag: Tag| tag.is_handed_over() && tag.credible_date(now).is_some();
+        assert!(passes(Tag::handed_over(WallTime(now.0 - 100 * 86_400_000), u64::MAX)));
+        assert!(!passes(Tag([7, 7, 0x70, 7, 7, 7, 7, 7])));
+    }
+
+    #[test]
     fn no_number_of_moves_makes_the_first_seem_later() {
         let key = |seed| SigningKey::from_seed([seed; 32]);
         let (mailbox, mut lock) = (MailboxId(key(0).public()), Lock::pinned(&key(0), key(1).public()));

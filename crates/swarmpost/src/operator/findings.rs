@@ -87,6 +87,17 @@ impl Findings {
         }
     }
 
+    /// Takes back the advice to retire lost nodes, since a retired one can hand nothing over.
+    pub fn doubt_retirement(&mut self, status: &Status) {
+        let is_lost = |node: &&NodeStatus| node.state == NodeState::Lost && node.shards_held == 0;
+        let lost = status.nodes.iter().filter(is_lost);
+        if lost.clone().any(|node| node.role == NodeRole::Storage) {
+            self.0.retain(|finding| finding.kind != "lost");
+            let lead = "lost (after a loss a storage node may have the last copy of some mail, so start any whose disk survives, and retire only the rest)";
+            self.add_list(Verdict::Healthy, "lost", lead, lost.map(|node| node.node.to_string()));
+        }
+    }
+
     pub fn add_restore(&mut self) {
         let message = "the network has gone back to a backup, and later mail is lost: this folder has seen a later map, or more mail. \
                        To tell workers, run `swarmpost network new-history`";

@@ -79,6 +79,9 @@ pub async fn is_seen(session: &mut Session, status: &Status) -> bool {
 /// Adds that, and any loss that a sender has proved or claims.
 pub async fn add_findings(session: &mut Session, status: &Status, findings: &mut Findings) {
     let Some(network) = informed_network(session, status).await else { return };
+    if network.awaits_hand_over() {
+        findings.doubt_retirement(status);
+    }
     let shards = network.map.proven_losses(network.roster.time());
     // A worker could invent this, so it does not change the verdict.
     if let claimed @ [_, ..] = &network.claimed_losses()[..] {

@@ -422,7 +422,7 @@ impl File {
                     Loss::Gone => "its swarm no longer has it",
                     Loss::Expired => "it expired",
                     Loss::Dropped => "another of your devices dropped it",
-                    Loss::GivenUp => "its swarm gave it up after a failure",
+                    Loss::GivenUp => "its swarm lost it; it comes if its sender's device sends it again",
                     Loss::Wrong => "it is not what its sender announced",
                     Loss::Untried => "Swarmpost ended three times while unpacking it; saving it tries again",
                     Loss::Barred => "you are no longer in that group",

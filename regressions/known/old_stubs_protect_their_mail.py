@@ -1,0 +1,48 @@
+"""Release 0.6.0 saves mail, and loses some. After the upgrade the swarm burns again, and only then do the senders return.
+All that was waiting must arrive, and nothing that had expired.
+
+--control: this release runs throughout.
+"""
+
+import time
+
+import local_network as kit
+from burning import burn
+from local_network import CONTROL, Node, Worker, need, run, verdict
+from releases import NEW, OLD
+
+kit.PROGRAM = NEW if CONTROL else OLD
+kit.up()
+run("local", "down", "--dir", kit.NET).must()
+nodes = [Node(settings.parent) for settings in sorted(kit.NET.glob("nodes/*/node.toml"))]
+for node in nodes:
+    node.start()
+run("network", "status", "--wait", "40s").must()
+members = [node for node in nodes if node.card["role"] == "storage"]
+reader, senders = Worker(), {text: Worker() for text in ["expired", "lost before", "lost after"]}
+
+
+def send(text: str) -> None:
+    need(senders[text].send(reader.address, text), "mail does not flow")
+
+
+run("network", "set", "--retention", "5s", "--yes").must()
+send("expired")
+# That release counts time in steps of 30 s, and allows two of them.
+time.sleep(105)
+run("network", "set", "--retention", "1h").must()
+time.sleep(2)
+send("lost before")
+burn(members)
+send("lost after")
+
+for node in nodes:
+    node.stop()
+kit.PROGRAM = NEW
+for node in nodes:
+    node.start()
+run("network", "status", "--wait", "60s").must()
+burn(members)
+codes = [sender("sync").code for sender in senders.values() for _ in range(2)]
+got = sorted(reader.fetch())
+verdict(got == ["lost after", "lost before"] and not any(codes), f"the reader gets {got}, and syncs exit {codes}")
