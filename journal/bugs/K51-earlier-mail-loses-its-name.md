@@ -1,6 +1,8 @@
 # K51: mail from before a sign-out or a revocation lost its name
 
-Status: partly fixed
+Status: fixed
+
+**Ended in 0.7.0** as far as it can be. Mail that may have gone again after a loss is `unchecked`, and no longer said to be from after the revocation. It never gets the name. The rest of this entry is from before that.
 
 **Problem.** A reader judged a letter by when it was fetched. So a worker who came back after a colleague had left saw all that colleague's mail as a stranger's, and so did one who scrolled back.
 An [outside check](../checks/staff-check.md) found it. [Claims](../decisions/groups/signing-out.md#what-was-saved-before-a-move) mended only direct mail from a device that stayed.

@@ -1,6 +1,8 @@
 # A returning member handed over mail that had expired
 
-Status: partly fixed
+Status: fixed
+
+**Ended in 0.7.0** by [one date](../decisions/storage/one-date.md). An old log has its indexes, and the directory now knows through which the shard had expired. The rest of this entry is from before that.
 
 **Found by** the tester of the nodes' core (a model), on real processes of 0.5.0.
 

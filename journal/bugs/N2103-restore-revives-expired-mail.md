@@ -1,6 +1,8 @@
 # N2103: restore revives expired mail
 
-Status: partly fixed
+Status: fixed
+
+**Ended in 0.7.0** by [one date](../decisions/storage/one-date.md). Mail that is too old to be certainly waiting is left to its sender. The rest of this entry is from before that.
 
 **Found by** the tester of the record (a model), on real processes of 0.5.0.
 

@@ -1,6 +1,8 @@
 # N2704: a loss revives mail that expired during an outage, or that was repeated
 
-Status: partly fixed
+Status: fixed
+
+**Ended in 0.7.0** by [one date](../decisions/storage/one-date.md). Each shard reports its own expiry. The rest of this entry is from before that.
 
 **Found by** the tester of the nodes' core (a model), on real processes.
 

@@ -1,6 +1,8 @@
 # N2706: a hand-over discarded the posts of a group that had changed over 64 times
 
-Status: partly fixed
+Status: fixed
+
+**Ended in 0.7.0** as to time, by [one date](../decisions/storage/one-date.md): keys are kept for as long as a hand-over is possible. A post whose keys were dropped comes only from its author, which the promises say. The rest of this entry is from before that.
 
 **Found by** the tester of the nodes' core (a model), on real processes.
 

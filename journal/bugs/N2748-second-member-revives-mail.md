@@ -1,6 +1,8 @@
 # N2748: a second returning member revives mail that was handed over and has expired
 
-Status: open
+Status: fixed
+
+**Ended in 0.7.0** by [one date](../decisions/storage/one-date.md). A hand-over stops once mail that came back has expired. The rest of this entry is from before that.
 
 **Found by** the tester of the operator's tools (a model), on real processes.
 

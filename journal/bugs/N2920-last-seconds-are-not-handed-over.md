@@ -1,6 +1,8 @@
 # N2920: after a restore, a returning member does not hand over the mail of its last seconds
 
-Status: open
+Status: fixed
+
+**Ended in 0.7.0** by copying out the overwritten entries. See [one date](../decisions/storage/one-date.md). The rest of this entry is from before that.
 
 **Found by** a developer (a model), in the simulator. A tester (a model) had once seen 6 of 8 texts handed over on real processes.
 

@@ -1,6 +1,8 @@
 # N2921: one post in 64 that 0.5.0 stored passes for handed over
 
-Status: open
+Status: fixed
+
+**Ended in 0.7.0** by asking that the tag also have a date within the last year, and that the shard have had a cold start. By arithmetic one tag in 36,000 still passes there, until the last post of 0.5.0 has expired. The rest of this entry is from before that.
 
 **Found by** reading (a model). The fix of [N2744](N2744-handed-over-post-of-a-leaver.md) caused it.
 

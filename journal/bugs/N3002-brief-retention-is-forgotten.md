@@ -1,6 +1,8 @@
 # N3002: a loss brings back mail that a briefly shorter retention deleted
 
-Status: open
+Status: fixed
+
+**Ended in 0.7.0** by [one date](../decisions/storage/one-date.md). Each shard reports its own expiry. The rest of this entry is from before that.
 
 **Found by** the tester of the core (a model), on real processes.
 

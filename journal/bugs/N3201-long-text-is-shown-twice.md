@@ -1,6 +1,8 @@
 # N3201: a long text was printed twice, though the swarm had the whole message
 
-Status: open
+Status: fixed
+
+**Ended in 0.7.0** by sending no text without its file. A text that 0.6.0 has sent alone is still read. The rest of this entry is from before that.
 
 **Found by** a tester (a model), on real processes. The fix of N3000 caused it.
 

@@ -1,6 +1,8 @@
 # N3360: a second loss revives expired mail from a log that had been handed over
 
-Status: open
+Status: fixed
+
+**Ended in 0.7.0** by [one date](../decisions/storage/one-date.md). A hand-over stops once mail that came back has expired. The rest of this entry is from before that.
 
 **Found by** a tester (a model), on real processes. The fix of [N3261](N3261-log-is-not-offered-after-a-second-loss.md) caused it.
 

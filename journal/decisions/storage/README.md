@@ -1,6 +1,7 @@
 # Storage and replication
 
 - [Custody: the nodes' half](custody.md)
+- [One date: telling lost mail from expired mail](one-date.md)
 - [A loss that a device sees and cannot prove](unproved-losses.md)
 - [Telling the operator of a loss that nobody can prove](claimed-losses.md)
 - [The phases of an accepted loss](sealed-logs.md)
