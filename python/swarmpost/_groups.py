@@ -29,7 +29,7 @@ class Groups:
     def create(
         self, name: str, people: People = (), *, announce: bool = False, wait: bool = True, timeout: int | None = None
     ) -> GroupChange:
-        """With `announce`, only admins may post."""
+        """With `announce`, only admins and posters may post."""
         return self._change(["create"], [name], people, announce=announce, wait=wait, timeout=timeout)
 
     def add(self, group: str, people: People, *, wait: bool = True, timeout: int | None = None) -> GroupChange:
@@ -44,11 +44,20 @@ class Groups:
     def demote(self, group: str, people: People, *, wait: bool = True, timeout: int | None = None) -> GroupChange:
         return self._change(["admin", "remove"], [group], people, wait=wait, timeout=timeout)
 
+    def add_posters(self, group: str, people: People, *, wait: bool = True, timeout: int | None = None) -> GroupChange:
+        """Lets members post announcements and call rolls. They can change nothing."""
+        return self._change(["poster", "add"], [group], people, wait=wait, timeout=timeout)
+
+    def remove_posters(
+        self, group: str, people: People, *, wait: bool = True, timeout: int | None = None
+    ) -> GroupChange:
+        return self._change(["poster", "remove"], [group], people, wait=wait, timeout=timeout)
+
     def rename(self, group: str, name: str, *, wait: bool = True, timeout: int | None = None) -> GroupChange:
         return self._change(["rename"], [group, name], wait=wait, timeout=timeout)
 
     def join(self, group: str, *, wait: bool = True, timeout: int | None = None) -> GroupChange:
-        """Confirms a group whose inviter is not a contact."""
+        """Confirms a group whose inviter is not a contact, or sends the posts that `Group.waiting` is about."""
         return self._change(["join"], [group], wait=wait, timeout=timeout)
 
     def leave(self, group: str, *, close: bool = False, wait: bool = True, timeout: int | None = None) -> GroupChange:

@@ -86,6 +86,7 @@ class Group:
     key: str
     state: Literal["active", "invited", "left", "removed", "closed"]
     admins: list[str]
+    posters: list[str]
     you_are_admin: bool
     announce: bool
     may_post: bool
@@ -101,6 +102,7 @@ class Member:
     address: str
     name: str | None
     admin: bool
+    poster: bool
 
 
 @dataclass(frozen=True)

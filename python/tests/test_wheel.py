@@ -233,6 +233,9 @@ class Wheel(unittest.TestCase):
         for change, is_admin in (ann.promote, True), (ann.demote, False):
             change("Wells", "Bob")
             self.assertEqual([one.admin for one in ann.members("Wells") if one.name == "Bob"], [is_admin])
+        for change, is_poster in (ann.add_posters, True), (ann.remove_posters, False):
+            change("Wells", "Bob")
+            self.assertEqual([one.poster for one in ann.members("Wells") if one.name == "Bob"], [is_poster])
         ann.remove("Wells", "Bob")
         self.assertEqual(ann.log("Wells")[-1].people, [self.bob.address()])
         self.ann.send("Wells", "after")

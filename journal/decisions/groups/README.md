@@ -13,5 +13,7 @@
 - [Disappearing messages, and wiping](disappearing.md)
 - [Blocks that a worker's devices share](shared-blocks.md)
 - [A change that waited assumes nothing](intents.md)
+- [The poster shuts people out](who-is-out.md)
+- [Posting is not administering](posters.md)
 - [Checking a post's author](authors.md)
 - [What a stranger, or a former admin, can make a device do](strangers.md)

@@ -4,6 +4,7 @@
 //! starts a network and an [`Invite`] lets a worker in. This crate makes, reads and checks them, and never fetches one.
 
 mod annex;
+mod books;
 mod card;
 mod changes;
 mod copy_budget;
@@ -32,6 +33,7 @@ mod web_key;
 mod worker;
 
 pub use annex::{Annex, Column, decode_with_tail, encode_with_tail};
+pub use books::{BookChoices, book_print};
 pub use card::NodeCard;
 pub use date::Date;
 pub use epochs::{Epoch, EpochName, Epochs, Kept, LossKind, SavedAt, Start};

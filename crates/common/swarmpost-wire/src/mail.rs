@@ -84,6 +84,8 @@ pub enum Op {
         record: RecordId,
         /// Whether that must be the one in force. Otherwise an ancestor with the same posting key will do.
         is_exact: bool,
+        /// The [prints](swarmpost_map::book_print) of the books in its author's map. It is stale if the swarm's map has another.
+        books: Option<Vec<[u8; 4]>>,
         /// As for [`Op::Send`].
         items: Vec<Item>,
     },

@@ -42,10 +42,12 @@ pub const PAGE_BYTES_MAX: usize = 8 * 1024;
 pub const SUCCESSIONS_MAX: usize = 1000;
 /// How long a record outlives the last [`Put`] that was taken, by the shard's clock.
 pub const LEASE: Duration = Duration::from_hours(400 * 24);
-/// The type of the extra by which an admin lets a record's readers add leave notes. See [`SignedRecord::with_leave_note`].
+/// The type of the extra that marks a group's record on which every release since has put its [leave notes](SignedRecord::with_leave_note).
 pub const TAKES_LEAVE_NOTES: u8 = 2;
+/// The type of the extra that marks an organisation's book. The map names each, so that every poster can read whom it has revoked.
+pub const IS_BOOK: u8 = 4;
 /// The most leave notes on one admin's record.
-pub const LEAVE_NOTES_MAX: usize = 16;
+pub const LEAVE_NOTES_MAX: usize = 32;
 
 const LEAVE_NOTE: u8 = 3;
 const LEAVE_NOTES_BYTES_MAX: usize = 48 * 1024;
@@ -152,7 +154,6 @@ impl SignedRecord {
         let (Record { number, body, extras, .. }, notes) = (&self.record, self.note_extras());
         *number as usize > notes.len()
             && body.len() + codec::encoded_len(&extras[..extras.len() - notes.len()]) <= SLOT_BYTES_MAX
-            && (notes.is_empty() || self.has_extra(TAKES_LEAVE_NOTES))
             && notes.len() <= LEAVE_NOTES_MAX
             && codec::encoded_len(notes) <= LEAVE_NOTES_BYTES_MAX
     }

@@ -6,7 +6,7 @@ use std::{net::SocketAddr, time::Duration};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::codec::{self, DecodeError};
-use swarmpost_base::{Extra, Extras, NodeId, ShardId, WallTime};
+use swarmpost_base::{Extra, Extras, MailboxId, NodeId, ShardId, WallTime};
 use swarmpost_map::{Endorsement, EpochName, Epochs, Expiry, OnionKey, Policy, Renumbering, SiteId, WebKey};
 
 pub use crate::health::{CopyHealth, Wait};
@@ -93,6 +93,8 @@ pub enum Control {
     Epochs(BTreeMap<ShardId, Epochs>),
     /// Likewise: how far their mail has expired, where its roster says otherwise.
     Expired(BTreeMap<ShardId, Expiry>),
+    /// Likewise: the organisations' books in them that its map has room for, and lacks.
+    Books(BTreeSet<MailboxId>),
     /// After `Progress` or `Record`: the epoch in which each shard had got that far.
     ReachedIn(BTreeMap<ShardId, (Reached, EpochName)>),
     /// From a guard, ahead of a report, while its map lacks this.

@@ -29,6 +29,11 @@ impl<R: Role> Agent<R> {
         if !epochs.is_empty() {
             send(out, to, &Control::Epochs(epochs));
         }
+        let mut books = role.books();
+        books.retain(|book| self.network.map.has_room_for(book, &self.network.roster));
+        if !books.is_empty() {
+            send(out, to, &Control::Books(books));
+        }
     }
 
     /// Has `key` published, if this node is a guard.

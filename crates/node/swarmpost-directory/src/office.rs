@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-use swarmpost_base::{Extras, Moment, NodeId, PublicKey, ShardId};
+use swarmpost_base::{Extras, MailboxId, Moment, NodeId, PublicKey, ShardId};
 use swarmpost_facts::Fact;
 use swarmpost_map::{Epochs, Expiry, Founder, NodeRole, NodeState};
 use swarmpost_service::{Action, CallId, Context};
@@ -45,6 +45,8 @@ pub(crate) struct Office {
     steward: Steward,
     epochs: EpochNews,
     expiry: ExpiryNews,
+    /// Those that storage nodes have found since the last round. They say so until the map has them.
+    books: BTreeSet<MailboxId>,
     last_round: Moment,
     has_news: bool,
     /// The version that the last draft makes, which may not be committed yet.
@@ -129,6 +131,7 @@ impl Office {
             steward: Steward::default(),
             epochs: EpochNews::default(),
             expiry: ExpiryNews::default(),
+            books: BTreeSet::new(),
             last_round: Moment::default(),
             has_news: true,
             drafted_version: 0,
@@ -234,6 +237,10 @@ impl Office {
 
     pub fn hear_unlinked(&mut self, relay: NodeId, hops: Vec<NodeId>) {
         self.fleet.hear_unlinked(relay, hops);
+    }
+
+    pub fn hear_books(&mut self, books: BTreeSet<MailboxId>) {
+        self.books.extend(books);
     }
 
     pub fn hear_web_key(&mut self, guard: NodeId, key: swarmpost_map::WebKey) {
@@ -520,6 +527,7 @@ impl Office {
         }
         draft.outrun_lost_maps(&state.network);
         self.epochs.publish(&mut draft, &self.fleet);
+        draft.map.name_books(std::mem::take(&mut self.books), &draft.roster);
         self.expiry.publish(cx.now, &mut draft.roster, &self.fleet);
         debug_assert_eq!(warrant::lacking_in_draft(&draft, &state.network), None);
         let version = draft.version;

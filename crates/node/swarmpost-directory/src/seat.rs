@@ -183,6 +183,7 @@ impl Seat {
             }
             Control::Epochs(epochs) => office.hear_epochs(from, epochs, &self.state),
             Control::Expired(expired) => office.hear_expired(from, expired, &self.state),
+            Control::Books(books) if role == Some(NodeRole::Storage) => office.hear_books(books),
             Control::ClaimedLosses(shards) => office.hear_claims(from, shards, &self.state),
             Control::Hindrances(hindrances) if role == Some(NodeRole::Storage) => {
                 office.hear_hindrances(from, hindrances)

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, mem, num::NonZeroU64, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use swarmpost_base::PublicKey;
-use swarmpost_map::{About, Column, Roster};
+use swarmpost_map::{About, BookChoices, Column, Roster};
 
 use crate::{Decision, Fact, FactId};
 
@@ -36,6 +36,8 @@ pub enum Setting {
     Monitor(Option<PublicKey>),
     /// See [`Roster::site_copy_bytes_per_second`].
     SiteCopyBytesPerSecond(NonZeroU64),
+    /// See [`Roster::book_choices`].
+    Books(BookChoices),
 }
 
 impl Setting {
@@ -49,6 +51,7 @@ impl Setting {
             Self::DnsName(about.dns_name.clone()),
             Self::Monitor(roster.monitor),
             Self::SiteCopyBytesPerSecond(roster.site_copy_bytes_per_second()),
+            Self::Books(roster.book_choices()),
         ]
     }
 
@@ -63,6 +66,7 @@ impl Setting {
             Self::DnsName(name) => about.dns_name.clone_from(name),
             Self::Monitor(key) => roster.monitor = *key,
             Self::SiteCopyBytesPerSecond(bytes) => roster.set_site_copy_bytes_per_second(*bytes),
+            Self::Books(choices) => roster.set_book_choices(choices),
         }
         policy.check().map(|()| roster.policy = policy)
     }

@@ -1,11 +1,16 @@
 //! The storage node's role: routing events to its parts, and running them in order.
 
-use std::{collections::BTreeMap, io, iter, mem, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io, iter, mem,
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use rand::{RngExt, SeedableRng};
 use swarmpost_base::limits::{REPLY_FRAME_BYTES_MAX, SWARM_MEMBERS_MIN};
-use swarmpost_base::{Extras, Moment, NodeId, Now, Random, ShardId};
+use swarmpost_base::{Extras, MailboxId, Moment, NodeId, Now, Random, ShardId};
 use swarmpost_map::{Epochs, Expiry, Founder, Map, Network, NodeRole, Roster};
 use swarmpost_onion::{Opened, PeelError, UncheckedRequest};
 use swarmpost_replica::{Io, Lead, Replicas, Settings};
@@ -504,6 +509,11 @@ impl Role for Member {
         let damaged = copies.iter().filter(|copy| replicas.has_lasting_damage(now, copy.shard));
         all.unmended.extend(damaged.filter(is_at_work).map(|copy| copy.shard));
         all
+    }
+
+    fn books(&self) -> BTreeSet<MailboxId> {
+        let led = self.shards.held.values().filter(|shard| matches!(shard.lead, Some(Lead::Here { .. })));
+        led.filter_map(|shard| shard.serving()).flat_map(|ledger| ledger.books()).collect()
     }
 
     fn unpublished_epochs(&self, map: &Map) -> BTreeMap<ShardId, Epochs> {

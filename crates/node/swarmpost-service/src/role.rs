@@ -1,8 +1,11 @@
 //! What a relay, a storage node or a directory node adds to the agent.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
-use swarmpost_base::{Moment, NodeId, Now, Random, ShardId};
+use swarmpost_base::{MailboxId, Moment, NodeId, Now, Random, ShardId};
 use swarmpost_map::{Epochs, Expiry, Map, Network, Roster};
 use swarmpost_onion::Keyring;
 use swarmpost_wire::peer::{Channel, PeerFrame};
@@ -49,6 +52,10 @@ pub trait Role {
     /// How far the mail of the shards that it leads has expired, where `roster` says otherwise.
     fn unpublished_expiry(&self, _roster: &Roster) -> BTreeMap<ShardId, Expiry> {
         BTreeMap::new()
+    }
+    /// The organisations' books that are kept in the shards that it leads.
+    fn books(&self) -> BTreeSet<MailboxId> {
+        BTreeSet::new()
     }
     /// The shards that it leads in which a sender has lately claimed a loss, with no proof.
     fn claimed_losses(&self, _now: Now) -> Vec<ShardId> {

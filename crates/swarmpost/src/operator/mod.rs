@@ -1,6 +1,7 @@
 //! Looking after a network.
 
 mod admission;
+mod books;
 mod cards;
 mod check;
 mod dashboard;
@@ -82,6 +83,11 @@ pub enum NetworkCommand {
     },
     /// List every change that the operator has made, with its time
     Log,
+    /// List the organisations' staff lists that every poster checks for revocations, or add or bar one
+    Books {
+        #[command(subcommand)]
+        command: Option<books::BooksCommand>,
+    },
     /// After restoring every node from a backup, have workers follow the restored map
     NewHistory {
         /// Go ahead
@@ -235,6 +241,7 @@ async fn run_network(folder: &Folder, command: NetworkCommand, output: Output) -
             admission::renumber(folder.open_unmerged(output).await?, &cards, output).await
         }
         NetworkCommand::Find { node } => recovery::find(folder, &node, output).await,
+        NetworkCommand::Books { command } => books::books(folder.open(output).await?, command, output).await,
         NetworkCommand::Log => log::list(folder.open(output).await?, output).await,
         NetworkCommand::NewHistory { yes } => {
             recovery::new_history(folder.open_unmerged(output).await?, yes, output).await

@@ -20,6 +20,9 @@ use super::{
 };
 use crate::{exit::Exit, output::Output};
 
+const MADE_POSTER: &str = "Made poster of";
+const NO_POSTER: &str = "No longer poster of";
+
 #[derive(Subcommand)]
 pub enum GroupCommand {
     /// Make a group, with you as its admin
@@ -27,7 +30,7 @@ pub enum GroupCommand {
         name: String,
         #[command(flatten)]
         people: People,
-        /// Let only admins post
+        /// Let only admins post, and the members whom they choose with `group poster add`
         #[arg(long)]
         announce: bool,
         #[command(flatten)]
@@ -40,6 +43,9 @@ pub enum GroupCommand {
     /// Choose who may change a group
     #[command(subcommand)]
     Admin(AdminCommand),
+    /// Choose which members may post announcements and call rolls, without being able to change the group
+    #[command(subcommand)]
+    Poster(PosterCommand),
     /// Give a group another name, for all its members
     Rename {
         group: String,
@@ -47,7 +53,7 @@ pub enum GroupCommand {
         #[command(flatten)]
         delivery: Delivery,
     },
-    /// Confirm a group whose inviter is not a contact, that waits at a limit, or whose swarm has had a loss
+    /// Confirm a group whose inviter is not a contact, or that waits at a limit. Or send the posts that wait, though somebody who is out may read them
     Join(Own),
     /// As an admin, say that no device of yours knows of a removal which the group's swarm has lost
     Vouch(Own),
@@ -85,9 +91,17 @@ pub enum GroupCommand {
 
 #[derive(Subcommand)]
 pub enum AdminCommand {
-    /// Make members admins
+    /// Make members admins. A team or all-staff has no admin but the registrar, so there they become posters
     Add(Change),
     /// Make admins ordinary members. Name yourself to hand the group over
+    Remove(Change),
+}
+
+#[derive(Subcommand)]
+pub enum PosterCommand {
+    /// Make members posters
+    Add(Change),
+    /// Make posters ordinary members
     Remove(Change),
 }
 
@@ -139,6 +153,8 @@ pub async fn group(session: &Session, command: GroupCommand) -> anyhow::Result<(
         GroupCommand::Admin(AdminCommand::Remove(it)) => {
             about(it, GroupChange::Demote, "No longer admin of")?
         }
+        GroupCommand::Poster(PosterCommand::Add(it)) => about(it, GroupChange::AddPosters, MADE_POSTER)?,
+        GroupCommand::Poster(PosterCommand::Remove(it)) => about(it, GroupChange::RemovePosters, NO_POSTER)?,
         GroupCommand::Rename { group, name, delivery } => {
             (group, GroupChange::Rename(name), "Renamed", delivery)
         }
@@ -165,6 +181,16 @@ pub async fn group(session: &Session, command: GroupCommand) -> anyhow::Result<(
         Error::Input(InputError::WouldClose) => Exit::BadInput.because(format!("{error} with --close")),
         error => lines.explain(error),
     })?;
+    let done = match queued.goal {
+        Some(Goal::Posters(_, true)) if done != MADE_POSTER => {
+            output.note(format!(
+                "Only the registrar is admin of {name}. As posters, they may post and call rolls."
+            ));
+            MADE_POSTER
+        }
+        Some(Goal::Posters(_, false)) => NO_POSTER,
+        _ => done,
+    };
     carry_out(&client, output, queued, &name, done, delivery).await
 }
 
@@ -179,8 +205,10 @@ async fn catch_up(client: &Handle, key: PublicKey, error: &InputError, delivery:
         client.call(ask::CheckGroup { key })?;
         client.until(|| Ok(client.call(ask::GetGroupWork { key })?.is_checked.then_some(()))).await
     };
-    let may_be_outdated =
-        matches!(error, NotAMember | NotAnAdmin | NotAdmin | NotInGroup | WouldClose | Rejected(_));
+    let may_be_outdated = matches!(
+        error,
+        NotAMember | NotAnAdmin | NotAPoster | NotAdmin | NotInGroup | WouldClose | Rejected(_)
+    );
     if may_be_outdated {
         // Whatever stops that, the first answer stands.
         _ = delivery.attempt(client, async |limit| Ok(_ = tokio::time::timeout(limit, hear()).await)).await;
@@ -314,7 +342,11 @@ fn list_groups(client: &Handle, output: Output) -> anyhow::Result<()> {
                 (true, 1) => ", and you are the admin",
                 (true, _) => ", and you are an admin",
             };
-            let announce = if group.announce { "; only admins post" } else { "" };
+            let announce = match (group.announce, group.posters.len() as u64) {
+                (false, _) => String::new(),
+                (true, 0) => "; only admins post".to_owned(),
+                (true, posters) => format!("; only admins and {} post", count(posters, "poster")),
+            };
             let reasons =
                 group.questions.iter().chain(group.waiting.iter().filter(|_| group.questions.is_empty()));
             let waiting = String::from_iter(reasons.map(|reason| format!("; {reason}")));
@@ -329,11 +361,21 @@ fn list_members(client: &Handle, output: Output, name: String) -> anyhow::Result
     if members.is_empty() {
         output.note("The list has not arrived yet, or has over 200 members and only the admins have it.");
     }
-    members.into_iter().try_for_each(|(ask::Person { key, address, name }, admin)| {
+    members.into_iter().try_for_each(|(ask::Person { key, address, name }, admin, poster)| {
         let you = if key == client.address() { "you" } else { "" };
-        let text =
-            format!("{address}  {}{}", name.as_deref().unwrap_or(you), if admin { " (admin)" } else { "" });
-        output.result("member", &json!({ "address": address, "name": name, "admin": admin }), text)
+        let role = if admin {
+            " (admin)"
+        } else if poster {
+            " (poster)"
+        } else {
+            ""
+        };
+        let text = format!("{address}  {}{role}", name.as_deref().unwrap_or(you));
+        output.result(
+            "member",
+            &json!({ "address": address, "name": name, "admin": admin, "poster": poster }),
+            text,
+        )
     })
 }
 

@@ -196,7 +196,7 @@ async fn send_order(client: &Handle, output: Output, number: u32, delivery: Deli
     };
     delivery.attempt(client, wait).await?;
     let (call, line) = (client.call(ask::GetSafetyCall { number })?, client.call(ask::GetLine { row })?);
-    let is_admin = client.call(ask::IsGroupAdmin { key: group })?;
+    let is_admin = client.call(ask::SpeaksForGroup { key: group })?;
     let next = match line.state {
         LineState::Saved if !is_admin => "Do not count on answers",
         LineState::Saved => {

@@ -158,13 +158,22 @@ fn list(client: &Handle, output: Output, search: String) -> anyhow::Result<()> {
 }
 
 fn describe(one: &Colleague) -> String {
-    let teams = one.teams.as_ref().map(|teams| teams.join("; ")).unwrap_or_default();
+    let mark = |team: &String| match one.missing_from.contains(team) {
+        true => format!("{team} (not in its group)"),
+        false => team.clone(),
+    };
+    let teams = Vec::from_iter(one.teams.iter().flatten().map(mark)).join("; ");
     let state = match one.state {
+        ColleagueState::Revoking => "(revocation not yet in force)",
+        ColleagueState::Reinstating => "(reinstatement not yet in force)",
+        ColleagueState::Replacing => "(replacement not yet in force)",
+        ColleagueState::Invited if one.queued => "(invited; change not yet in force)",
         ColleagueState::Invited => "(invited)",
         ColleagueState::Revoked => "(revoked)",
         ColleagueState::Enrolled if one.contested => {
             "(a second device has tried this invite: ask them, or `staff replace`)"
         }
+        ColleagueState::Enrolled if one.queued => "(change not yet in force)",
         ColleagueState::Enrolled => "",
     };
     let cells = [&one.id, &one.called, &one.office, &teams, state];

@@ -403,8 +403,7 @@ fn a_refused_rejoin_leaves_the_invite_as_it_was() {
 }
 
 #[test]
-#[should_panic(expected = "N3227")]
-fn open_n3227_no_request_enrols_an_address_that_another_device_has_made_a_registrar() {
+fn no_request_enrols_an_address_that_another_device_has_made_a_registrar() {
     let world = World::running();
     let ([first, partner], second) =
         (["first", "partner"].map(|it| world.worker(it)), world.newcomer("second"));
@@ -412,7 +411,7 @@ fn open_n3227_no_request_enrols_an_address_that_another_device_has_made_a_regist
     second.ok(&["sync"]);
     let sheet = world.path("staff.csv");
     fs::write(&sheet, "id,name,office,teams\nE1,Zoe,Goma,\n").unwrap();
-    for (registrar, folder) in [(first, "own"), (partner, "theirs")] {
+    for (registrar, folder) in [(&first, "own"), (&partner, "theirs")] {
         registrar.ok(&["staff", "import", &sheet, "--invites", &world.path(folder), "--wait"]);
     }
     let runtime = tokio::runtime::Runtime::new().unwrap();
@@ -420,5 +419,14 @@ fn open_n3227_no_request_enrols_an_address_that_another_device_has_made_a_regist
     let options = swarmpost_client::Options { online: false, ..Default::default() };
     let client = swarmpost_client::Client::open(&Home::unlock(&second.home, None).unwrap(), options).unwrap();
     let invite = fs::read_to_string(world.path("theirs/E1")).unwrap().trim().parse().unwrap();
-    assert!(client.write(|tx| tx.enrol(&invite)).is_err(), "N3227");
+    // With no link it cannot know, so the swarm must turn it down.
+    client.write(|tx| tx.enrol(&invite)).unwrap();
+    runtime.block_on(client.close());
+    [&second, &partner].iter().for_each(|one| drop(one.ok(&["sync"])));
+    assert_eq!(partner.json(&["staff", "list"])[0]["state"], "invited");
+    partner.ok(&["staff", "revoke", "E1", "--wait"]);
+    for device in [first, second] {
+        device.ok(&["sync"]);
+        assert_eq!(device.status()["enrolment"]["state"], "registrar");
+    }
 }

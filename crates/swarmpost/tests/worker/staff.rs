@@ -357,3 +357,47 @@ fn a_restore_by_a_personal_invite_leaves_it_unused_and_says_how_to_enrol() {
     [&new, &office.registrar, &new].iter().for_each(|worker| drop(worker.ok(&["sync"])));
     assert_eq!(new.status()["enrolment"]["you"]["id"], "E1");
 }
+
+#[test]
+fn a_deputy_posts_and_calls_a_roll_and_cannot_take_the_group() {
+    let (office, [amina, zoe]) = Office::running();
+    let registrar = &office.registrar;
+    amina.fails(&["send", "all-staff", "may I?"], 2, "posters");
+    // It is what the manual of 0.6.0 says to run.
+    let made = registrar.run(&["group", "admin", "add", "all-staff", "E1", "--wait"]);
+    assert!(made.code == 0 && made.stdout.contains("Made poster of all-staff"), "{made:?}");
+    registrar.ok(&["group", "poster", "add", "Water", "E1", "--wait"]);
+    amina.ok(&["sync"]);
+    let members = amina.run(&["--json", "group", "members", "all-staff"]).lines();
+    let own = members.iter().find(|one| one["address"] == amina.address).unwrap();
+    assert_eq!(json!([own["admin"], own["poster"]]), json!([false, true]));
+    amina.ok(&["send", "all-staff", "Evacuate", "--wait"]);
+    amina.ok(&["roll-call", "start", "Water", "Are you safe?", "--wait"]);
+    assert!(
+        zoe.ok(&["fetch"]).contains("Evacuate") && zoe.ok(&["roll-call", "list"]).contains("Are you safe?")
+    );
+
+    amina.fails(&["group", "admin", "remove", "all-staff", &registrar.address], 2, "admins");
+    registrar.fails(&["group", "leave", "Water", "--close"], 2, "stays with the registrar");
+    registrar.ok(&["group", "poster", "remove", "all-staff", "E1", "--wait"]);
+    amina.fails(&["send", "all-staff", "once more", "--wait"], 3, "posters");
+}
+
+#[test]
+fn a_revocation_is_not_in_force_while_the_operator_bars_the_book() {
+    let (office, [_]) = Office::running();
+    let network = office.world.path("network");
+    let books =
+        |words: &[&str]| office.registrar.ok(&[&["network", "--dir", &network, "books"], words].concat());
+    let id = books(&[]).strip_suffix("  named\n").unwrap().to_owned();
+    assert_eq!(books(&["bar", &id]), format!("{id}  barred\n"));
+    let state = || office.registrar.run(&["--json", "staff", "list", "E1"]).lines()[0]["state"].clone();
+    office.registrar.ok(&["sync"]);
+    assert_ne!(office.registrar.run(&["staff", "revoke", "E1", "--wait", "--timeout", "5s"]).code, 0);
+    assert!(office.registrar.ok(&["outbox"]).contains(&format!("network books add {id}")));
+    assert_eq!(state(), "revoking");
+
+    books(&["add", &id]);
+    office.registrar.ok(&["sync"]);
+    assert_eq!(state(), "revoked");
+}

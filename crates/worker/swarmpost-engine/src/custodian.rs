@@ -102,6 +102,7 @@ impl Custodian {
                 self.compare_at = self.compare_at.and(Some(Moment::default()));
             }
             self.is_stale = true;
+            tx.groups().follow_map(map)?;
             tx.custody(map).follow_map()?;
         }
         Ok(())

@@ -13,12 +13,14 @@ use crate::bridge::STOPGAP;
 use crate::charter::{admin_key, first_admin_secret};
 use crate::draft::Draft;
 use crate::group::{post_key, read_key, seal_body};
+use crate::moves::followed;
 use crate::review::{Review, carry_forward};
+use crate::terms::{TermsSlot, post_key_place};
 use crate::tree::{Holder, Shape, Start, Tree, write_start};
 use crate::{
-    ADMINS_MAX, Admin, Books, Charter, Event, EventKind, Group, Intent, IntentId, LISTED_MAX, LatestKeys,
-    MEMBERS_MAX, Mark, MembershipId, Merge, NAME_BYTES_MAX, Outcome, Question, Rejection, Secret, State,
-    Step, Wish,
+    ADMINS_MAX, Admin, Charter, Event, EventKind, Group, Intent, IntentId, LISTED_MAX, LatestKeys,
+    MEMBERS_MAX, Mark, MembershipId, Merge, NAME_BYTES_MAX, Outcome, POSTERS_MAX, Question, Rejection,
+    Secret, State, Step, Terms, Wish,
 };
 
 /// The most intents that one record carries out, so that its step fits a slot.
@@ -56,8 +58,8 @@ pub(crate) struct Plan<'a> {
     /// Lost steps that the author knew, and so is not overtaken by.
     pub known: Vec<IntentId>,
     pub keys: &'a LatestKeys,
-    /// One that the last record does not name calls for a record by itself.
-    pub books: Books,
+    /// See [`Charter::registrar`].
+    pub registrar: Option<Address>,
     /// The dispute that it ends.
     pub overruled: Option<Overruled>,
 }
@@ -74,7 +76,7 @@ impl<'a> Plan<'a> {
             nonce: None,
             known: Vec::new(),
             keys: &NONE,
-            books: group.books(),
+            registrar: None,
             overruled: None,
         }
     }
@@ -90,6 +92,9 @@ impl Group {
             held: Held::default(),
             membership: MembershipId::FIRST,
             state: State { name, announce, admins, ..State::default() },
+            terms: Terms::default(),
+            followed: None,
+            post_seed: None,
             shape: Shape::default(),
             key: (0, Secret([0; 32])),
             signed_key: Secret([0; 32]),
@@ -126,7 +131,14 @@ impl Group {
     ) -> Option<Changed> {
         let (me, mut changed) = (plan.me.address(), Changed::default());
         let review = Review::new(self, intents.iter().map(|intent| intent.id).chain(plan.known.clone()));
-        let mut work = if self.is_admin() { Some(Work::on(self, me)?) } else { None };
+        let reopens = self.admin_secret.is_some()
+            && plan.registrar == Some(me)
+            && intents.first().is_some_and(|intent| intent.wish == Wish::Reopen);
+        let mut work = if self.is_admin() || reopens {
+            Some(Work { registrar: plan.registrar, ..Work::on(self, me)? })
+        } else {
+            None
+        };
         let admin_since =
             self.state.admins.iter().find(|admin| admin.address == me).map_or(0, |admin| admin.since);
         let (mut intents, mut open) = (intents.to_vec(), Vec::new());
@@ -184,7 +196,6 @@ impl Group {
                 || !changed.carried.is_empty()
                 || self.needs_record()
                 || self.has_outdated_leaves(plan.keys)
-                || !plan.books.is_subset(&self.books())
                 || plan.mark != self.mark()
         }) {
             changed.next = Some(work.finish(self, plan, None, changed.carried.clone(), random)?);
@@ -260,8 +271,10 @@ impl Turn {
 /// The group as the wishes so far leave it.
 struct Work {
     me: Address,
+    registrar: Option<Address>,
     number: u32,
     state: State,
+    terms: Terms,
     holders: Vec<Option<Holder>>,
     leaves: BTreeMap<Address, u16>,
     empty: BTreeSet<u16>,
@@ -279,6 +292,8 @@ impl Work {
         let numbered = || holders.iter().zip(0..=u16::MAX);
         let mut work = Self {
             me,
+            registrar: None,
+            terms: group.terms.clone(),
             number: group.held.id().number.checked_add(1)?,
             state: State { needs_renewal: false, ..group.state.clone() },
             leaves: numbered().filter_map(|(holder, leaf)| Some(((*holder)?.address, leaf))).collect(),
@@ -312,6 +327,11 @@ impl Work {
         };
         let is_member = |person: &Address| self.leaves.contains_key(person);
         let (kind, people) = match wish {
+            Wish::Remove(_) | Wish::Demote(_)
+                if self.registrar.is_some_and(|it| it != self.me && wish.ousts(&it)) =>
+            {
+                return Err(Rejection::StaysWithRegistrar);
+            }
             Wish::Add(people) => (EventKind::Joined, those(people, &|person| *person != self.me)),
             Wish::Remove(people) => (EventKind::Removed, those(people, &is_member)),
             Wish::Release(person, joined) | Wish::Close(person, joined) => {
@@ -321,11 +341,33 @@ impl Work {
                     those(&[*person], &|_| holder.is_some_and(|holder| holder.joined == *joined)),
                 )
             }
-            Wish::Promote(people) if !people.iter().all(is_member) => return Err(Rejection::NotAMember),
+            Wish::Promote(people) | Wish::AddPosters(people) if !people.iter().all(is_member) => {
+                return Err(Rejection::NotAMember);
+            }
             Wish::Promote(people) => (EventKind::Promoted, those(people, &|person| !self.is_admin(person))),
             Wish::Demote(people) => (EventKind::Demoted, those(people, &|person| self.is_admin(person))),
+            Wish::AddPosters(people) => {
+                (EventKind::PosterAdded, those(people, &|one| !self.terms.has_poster(one)))
+            }
+            Wish::RemovePosters(people) => {
+                (EventKind::PosterRemoved, those(people, &|one| self.terms.has_poster(one)))
+            }
+            Wish::SetTimer(timer) if Some(*timer) > self.terms.timer => {
+                self.terms.timer = Some(*timer);
+                self.tell(EventKind::TimerSet, &[]);
+                return Ok(());
+            }
             Wish::Rename(name) => return self.rename(name),
-            Wish::Renew => return Ok(()),
+            Wish::Reopen if self.state.closed => {
+                // Any of them may have been revoked since.
+                let others = Vec::from_iter(self.leaves.keys().copied().filter(|one| *one != self.me));
+                self.admit(self.me);
+                self.promote(self.me);
+                (self.state.closed, self.new_key) = (false, true);
+                self.tell(EventKind::Promoted, &[self.me]);
+                return self.grant(&Wish::Remove(others));
+            }
+            Wish::Reopen | Wish::SetTimer(_) | Wish::Renew => return Ok(()),
         };
         let admins = self.state.admins.len();
         let admins_named = people.iter().filter(|person| self.is_admin(person)).count();
@@ -347,6 +389,11 @@ impl Work {
                 return Err(Rejection::TooManySuccessions);
             }
             EventKind::Promoted => people.iter().for_each(|person| self.promote(*person)),
+            EventKind::PosterAdded if self.terms.posters.len() + people.len() > POSTERS_MAX => {
+                return Err(Rejection::TooManyPosters);
+            }
+            EventKind::PosterAdded => people.iter().for_each(|person| self.add_poster(*person)),
+            EventKind::PosterRemoved => people.iter().for_each(|person| self.remove_poster(person)),
             EventKind::Left if admins_named == admins => {
                 if self.leaves.len() > 1 && !matches!(wish, Wish::Close(..)) {
                     // All of the leaver's devices know the old membership as given up.
@@ -370,14 +417,19 @@ impl Work {
     fn merge(&mut self, Merge { changes, name, .. }: &Merge) {
         let (me, mut going) = (self.me, Vec::new());
         for (&kind, people) in changes.iter().filter(|(kind, _)| !kind.gives()) {
-            let others = Vec::from_iter(people.iter().copied().filter(|person| *person != me));
-            let end = if kind == EventKind::Demoted { Self::demote } else { Self::put_out };
+            let is_plain = |person: &Address| *person != me || kind == EventKind::PosterRemoved;
+            let others = Vec::from_iter(people.iter().copied().filter(is_plain));
+            let end = match kind {
+                EventKind::Demoted => Self::demote,
+                EventKind::PosterRemoved => Self::remove_poster,
+                _ => Self::put_out,
+            };
             others.iter().for_each(|person| end(self, person));
             if !others.is_empty() {
                 self.tell(kind, &others);
             }
             let joined = self.holder(&me).map_or(0, |holder| holder.joined);
-            going.extend(people.contains(&me).then(|| match kind {
+            going.extend((others.len() < people.len()).then(|| match kind {
                 EventKind::Demoted => Wish::Demote(vec![me]),
                 EventKind::Closed => Wish::Close(me, joined),
                 _ => Wish::Release(me, joined),
@@ -385,7 +437,8 @@ impl Work {
         }
         let given = |kind| Vec::from_iter(changes.get(&kind).into_iter().flatten().copied());
         let promotions = given(EventKind::Promoted).into_iter().map(|person| Wish::Promote(vec![person]));
-        let wishes = [Wish::Add(given(EventKind::Joined))].into_iter().chain(promotions);
+        let posters = given(EventKind::PosterAdded).into_iter().map(|person| Wish::AddPosters(vec![person]));
+        let wishes = [Wish::Add(given(EventKind::Joined))].into_iter().chain(promotions).chain(posters);
         wishes.chain(name.clone().map(Wish::Rename)).chain(going).for_each(|wish| _ = self.grant(&wish));
     }
 
@@ -420,12 +473,25 @@ impl Work {
 
     fn put_out(&mut self, person: &Address) {
         self.demote(person);
+        self.remove_poster(person);
         if let Some(leaf) = self.leaves.remove(person) {
             self.holders[usize::from(leaf)] = None;
             self.empty.insert(leaf);
             self.to_write.insert(leaf);
             self.new_key = true;
         }
+    }
+
+    fn add_poster(&mut self, address: Address) {
+        self.terms.posters.push(Admin { address, since: self.number });
+        // A registrar puts the revoked out itself, so its posters need not test for them.
+        self.terms.has_roll |= self.state.announce && self.registrar.is_none();
+    }
+
+    fn remove_poster(&mut self, person: &Address) {
+        // They have the posting key, which follows from the group's.
+        self.new_key |= self.state.announce && self.terms.has_poster(person);
+        self.terms.posters.retain(|poster| poster.address != *person);
     }
 
     fn promote(&mut self, address: Address) {
@@ -488,8 +554,6 @@ impl Work {
         draft.carry(plan)?;
         // A lost record may have given the key to somebody whom no admin remembers.
         self.new_key |= plan.mark != group.mark();
-        // A swarm takes posts for an earlier record under the same key, and their authors would not read the new book.
-        self.new_key |= !self.state.announce && !plan.books.is_subset(&group.books());
         let mut admin_secret = group.admin_secret.clone()?;
         // It shuts out their other devices and backups now. Room is kept for every admin's going.
         let has_room = self.successions + self.state.admins.len() + 1 < SUCCESSIONS_MAX;
@@ -529,13 +593,22 @@ impl Work {
         if let (Some(Mark::Disputed(_)), Some(nonce)) = (plan.mark, plan.nonce) {
             group.claim(&mut draft, nonce, &step);
         }
-        group.write_roll(&mut draft, &step, &key.1, self.leaves.keys())?;
-
-        let lists_moves = self.leaves.len() <= LISTED_MAX && !self.state.announce;
-        if lists_moves || !plan.books.is_empty() {
-            draft.put_followed(&key.1, self.holders.iter().flatten().filter(|_| lists_moves), &plan.books);
+        if !self.state.announce || self.terms.has_roll {
+            group.write_roll(&mut draft, &step, &key.1, self.leaves.keys())?;
         }
-
+        let poster = match self.state.closed {
+            true => post_key(&Secret::generate(random), None),
+            false => post_key(&key.1, Some(&admin_secret).filter(|_| self.state.announce)),
+        };
+        let give = |one: &Admin| {
+            let leaf_key = tree.key_of_leaf(&draft.slots, *self.leaves.get(&one.address)?)?;
+            Some(leaf_key.seal(&post_key_place(self.number), &Secret(*poster.seed())))
+        };
+        let posters = self.terms.posters.iter().filter(|_| self.state.announce);
+        let post_keys: Vec<_> = posters.map(give).collect::<Option<_>>()?;
+        let lists_moves = self.leaves.len() <= LISTED_MAX && (!self.state.announce || !post_keys.is_empty());
+        let followed = lists_moves.then(|| followed(self.holders.iter().flatten()));
+        TermsSlot { followed, terms: self.terms, post_keys }.write(&mut draft, &key.1);
         self.state.count = self.leaves.len() as u32;
         self.state.listed =
             if self.leaves.len() > LISTED_MAX { Vec::new() } else { self.leaves.into_keys().collect() };
@@ -543,10 +616,6 @@ impl Work {
             draft.flags.push(TAKES_LEAVE_NOTES);
         }
         let body = seal_body(tree.shape, &tree.root_key(&draft.slots)?, self.number, &key, &self.state);
-        let poster = match self.state.closed {
-            true => post_key(&Secret::generate(random), None),
-            false => post_key(&key.1, Some(&admin_secret).filter(|_| self.state.announce)),
-        };
         let reader = read_key(&key.1);
         Some((draft.sign(mailbox, &admin_key(&admin_secret), reader.public(), poster.public(), body), reader))
     }

@@ -21,6 +21,14 @@ pub struct Charter {
 }
 
 impl Charter {
+    /// Starts the nonce of each group that a registrar makes for its staff.
+    pub const STAFF: [u8; 6] = *b"staff:";
+
+    /// Whose group it is for good, if it is a team or an all-staff list. It has no other admin.
+    pub fn registrar(&self) -> Option<Address> {
+        self.nonce.starts_with(&Self::STAFF).then_some(self.founder)
+    }
+
     /// The charter of the group that `founder` makes with `nonce`.
     pub fn new(founder: &DeviceKeys, nonce: [u8; 16]) -> Self {
         let mailbox = MailboxId(admin_key(&first_admin_secret(founder, &nonce)).public());

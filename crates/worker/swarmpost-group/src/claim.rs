@@ -10,7 +10,7 @@ use swarmpost_wire::held::{Held, Slots};
 use swarmpost_wire::overruled::{CARRIED, Overruled};
 use swarmpost_wire::record::{SLOT_BYTES_MAX, SUMS, Slot};
 
-use crate::EventKind::{self, Demoted, Left, Promoted, Removed};
+use crate::EventKind::{self, Demoted, Left, PosterRemoved, Promoted, Removed};
 use crate::draft::Draft;
 use crate::merge::lineage;
 use crate::signed::CLAIM_SLOT;
@@ -47,8 +47,9 @@ impl Claim {
     fn of(steps: &[Step], key: &Secret) -> Self {
         let mut deeds = Vec::new();
         for Step { number, by, events, .. } in steps {
-            let told =
-                events.iter().filter(|event| matches!(event.kind, Left | Removed | Promoted | Demoted));
+            let told = events
+                .iter()
+                .filter(|event| matches!(event.kind, Left | Removed | Promoted | Demoted | PosterRemoved));
             deeds.extend(told.map(|event| Deed {
                 number: *number,
                 by: print(key, by),
@@ -113,6 +114,7 @@ impl Group {
             match (kind, former.contains(&by)) {
                 (Promoted, true) => former.extend(people.into_iter().filter(|one| !appointed.contains(one))),
                 (Promoted, false) => former.retain(|one| !people.contains(one)),
+                (PosterRemoved, true) => {}
                 (Removed | Demoted, true) => is_usurped = matches!(disputed.mark(), Some(Mark::Disputed(_))),
                 _ if !names_all => return None,
                 // A leave is its leaver's wish, whoever wrote it down.
@@ -145,7 +147,12 @@ impl Ruling {
         let mut changes = BTreeMap::<_, BTreeSet<_>>::new();
         for (person, membership) in group.roster()? {
             let (print, is_old) = (print(&self.key, &person), membership.joined <= self.parted);
-            let kinds = [(Removed, true), (Left, is_old), (Demoted, group.has_admin(&person))];
+            let kinds = [
+                (Removed, true),
+                (Left, is_old),
+                (Demoted, group.has_admin(&person)),
+                (PosterRemoved, group.terms.has_poster(&person)),
+            ];
             if let Some((kind, _)) =
                 kinds.iter().find(|(kind, can)| *can && self.endings.contains(&(*kind, print)))
             {

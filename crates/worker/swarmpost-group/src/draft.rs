@@ -16,7 +16,7 @@ pub struct Draft<'a> {
     pub(crate) number: u32,
     pub(crate) slots: Slots,
     /// The types of its extras, which are empty.
-    pub(crate) flags: Vec<u8>,
+    pub flags: Vec<u8>,
     written: Shelves,
 }
 

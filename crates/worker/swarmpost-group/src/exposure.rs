@@ -1,7 +1,7 @@
 //! Who is out of a group, and still has the key of its posts.
 //!
 //! A member who signs devices out says so by a **sign-out note** on the record. It travels as a leave note does, so the
-//! swarm refuses every post whose author has not seen it. Earlier releases pass over it.
+//! swarm refuses every post whose author has not seen it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -28,7 +28,7 @@ pub trait Revoked {
     fn left_to(&self, admins: &[crate::Admin]) -> Vec<Address>;
 }
 
-/// What a member posts in place of a note, if the record takes none.
+/// What a member on 0.6.0 posted in place of a note, since the record took none.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PostedNote {
     /// The record that made the key of posts which is no longer safe.
@@ -42,10 +42,11 @@ pub type PostedNotes = BTreeMap<Address, PostedNote>;
 
 #[derive(Serialize)]
 enum Reason {
-    Left(Address),
+    Left(Address, u32),
     Revoked(Address),
     MovedTo(Address, PublicKey),
     Unheeded(u32),
+    NoRoom,
 }
 
 /// It is sealed with the key of posts. A signed-out device can sign one too, so an admin takes no key from it, and goes
@@ -70,12 +71,6 @@ impl Group {
         self.with_note(self.key.1.seal(&(PURPOSE, parent), &SignOut { member, moved_to, signature }))
     }
 
-    /// What a member must post instead of a note, if anything. An admin replaces such a record before posting.
-    pub(crate) fn note_to_post(&self, moved_to: Option<PublicKey>) -> Option<PostedNote> {
-        (!self.takes_notes() && !self.is_admin() && self.post_key().is_some())
-            .then_some(PostedNote { epoch: self.key.0, moved_to })
-    }
-
     pub(crate) fn open_sign_out(&self, parent: RecordId, note: &[u8]) -> Option<(Address, PublicKey)> {
         let SignOut { member, moved_to, signature } = self.key.1.open(&(PURPOSE, parent), note)?;
         member.0.verify(PURPOSE, &codec::encode(&(self.mailbox, parent, moved_to)), &signature).ok()?;
@@ -90,7 +85,7 @@ impl Group {
     /// The last note since the key changed that an admin on 0.5.0 has taken away unread. It leaves a step that is empty
     /// and unsigned, and no longer says who has signed out.
     pub(crate) fn unheeded_note(&self) -> Option<u32> {
-        if self.state.listed.is_empty() || self.state.announce || self.followed().is_some() {
+        if self.state.listed.is_empty() || self.state.announce || self.followed.is_some() {
             return None;
         }
         let mut steps = self.steps();
@@ -112,26 +107,38 @@ impl Group {
         revoked: &dyn Revoked,
         posted: &PostedNotes,
     ) -> BTreeSet<Exposure> {
-        let mut reasons = Vec::from_iter(self.leavers_with_key().copied().map(Reason::Left));
+        let mut reasons = Vec::new();
         // No new key will come to a device that is shut out itself.
         let is_signed_out =
             keys.get(&me.address()).is_some_and(|(_, key)| *key != me.latest().signing_key().public());
         if self.post_key().is_some() && !is_signed_out && !revoked.includes(&me.address()) {
             reasons.extend(self.unheeded_note().map(Reason::Unheeded));
+            reasons.extend(self.is_full_of_notes().then_some(Reason::NoRoom));
             let mut moves = Vec::from_iter(self.sign_outs());
             if !self.is_admin() {
                 moves.extend(self.unfollowed_moves(keys).chain(self.own_unfollowed_move(me, keys)));
                 reasons.extend(self.revoked_members(revoked).into_iter().map(Reason::Revoked));
                 let current =
-                    posted.iter().filter(|(_, note)| note.epoch == self.key.0 && !self.takes_notes());
+                    posted.iter().filter(|(_, note)| note.epoch == self.key.0 && self.predates_notes());
                 reasons.extend(current.map(|(&by, note)| {
-                    note.moved_to.map_or(Reason::Left(by), |key| Reason::MovedTo(by, key))
+                    note.moved_to.map_or(Reason::Left(by, 0), |key| Reason::MovedTo(by, key))
                 }));
             }
             reasons.extend(moves.into_iter().map(|(member, key)| Reason::MovedTo(member, key)));
         }
-        let name = |reason| self.signed_key.derive("swarmpost 6 group exposure", reason);
-        reasons.iter().filter_map(|reason| name(reason).0.first_chunk().copied()).collect()
+        let mut all = self.leavers_exposures();
+        all.extend(reasons.iter().filter_map(|reason| self.name_of(reason)));
+        all
+    }
+
+    /// Those of them that a [key note](Group::with_new_key) ends.
+    pub(crate) fn leavers_exposures(&self) -> BTreeSet<Exposure> {
+        let leavers = self.leavers_with_key().into_iter();
+        leavers.filter_map(|(leaver, number)| self.name_of(&Reason::Left(leaver, number))).collect()
+    }
+
+    fn name_of(&self, reason: &Reason) -> Option<Exposure> {
+        self.signed_key.derive("swarmpost 6 group exposure", reason).0.first_chunk().copied()
     }
 
     /// The last move of `me`, if it is in force and a device from before it opens their leaf.
@@ -151,8 +158,10 @@ impl Group {
         }
         let mut people = revoked.left_to(&self.state.admins);
         if !people.is_empty() {
-            let authors = self.authors();
-            people.retain(|person| authors.names(person) && authors.has_now(person));
+            let members = self.members();
+            people.retain(|person| {
+                members.as_ref().is_some_and(|all| all.names(person) && all.has_now(person))
+            });
         }
         people
     }

@@ -9,18 +9,21 @@ use swarmpost_wire::held::Held;
 use swarmpost_wire::record::{Shelves, SignedRecord};
 
 use crate::charter::admin_key;
-use crate::leave_note::Noted;
+use crate::moves::Followed;
+use crate::notes::Noted;
+use crate::terms::{TermsSlot, post_key_place};
 use crate::tree::{self, Holder, Shape, Tree};
-use crate::{MembershipId, Secret, Step, history};
+use crate::{MembershipId, Secret, Step, Terms, history};
 
-const VERSION: u8 = 1;
+/// The first differs only in its [`TermsSlot`].
+const VERSION: u8 = 2;
 
 /// What all members know. Two who hold the same record find the same.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct State {
     /// The name that an admin gave it. Like any text from others, it is not safe to print as it is.
     pub name: String,
-    /// Whether only admins may post.
+    /// Whether only admins and [posters](Terms::posters) may post.
     pub announce: bool,
     /// Whether it has ended. Its posts can still be read.
     pub closed: bool,
@@ -35,7 +38,7 @@ pub struct State {
     pub(crate) named_in: u32,
 }
 
-/// One admin.
+/// One admin, or one poster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Admin {
     /// Who.
@@ -68,6 +71,11 @@ pub struct Group {
     pub membership: MembershipId,
     /// What all members know.
     pub state: State,
+    /// Likewise.
+    pub terms: Terms,
+    pub(crate) followed: Option<Followed>,
+    /// The seed of the posting key, for a poster of announcements.
+    pub(crate) post_seed: Option<Secret>,
     pub(crate) shape: Shape,
     /// The key of posts, with the number of the record that made it.
     pub(crate) key: (u32, Secret),
@@ -85,7 +93,7 @@ impl Group {
     /// Reads `held` as `me`, who was given `leaf`.
     pub fn open(mailbox: MailboxId, held: Held, me: &DeviceKeys, leaf: u16) -> Result<Self, Shut> {
         let record = held.record().filter(|_| !held.lacking().meets(Shelves::OWN)).ok_or(Shut::Incomplete)?;
-        let (shape, sealed) =
+        let (version, shape, sealed) =
             split_body(record).filter(|_| held.is_authentic(&mailbox)).ok_or(Shut::Unreadable)?;
         if held.lacking().meets(tree::shelves_above(leaf)) {
             return Err(Shut::Incomplete);
@@ -100,17 +108,24 @@ impl Group {
             }
             None => Some(secret),
         };
-        let root = leaf_key.and_then(|key| tree::climb(held.slots(), shape, leaf, key));
+        let root = leaf_key.clone().and_then(|key| tree::climb(held.slots(), shape, leaf, key));
         let notes = held.leave_notes();
         let number = notes.first().map_or(held.id(), |(parent, _)| *parent).number;
         let body = root.and_then(|root| root.open::<((u32, Secret), State)>(&("body", number), sealed));
         let (key, state) = body.ok_or(Shut::Unreadable)?;
         let signed_key = key.1.clone();
+        let TermsSlot { followed, terms, post_keys } =
+            TermsSlot::open(held.slots(), version, &signed_key, number);
+        let own = terms.posters.iter().zip(&post_keys).find(|(poster, _)| poster.address == me.address());
+        let post_seed = own.and_then(|(_, sealed)| leaf_key?.open(&post_key_place(number), sealed));
         let mut group = Self {
             mailbox,
             held,
             membership,
             state,
+            terms,
+            followed,
+            post_seed,
             shape,
             key,
             signed_key,
@@ -131,7 +146,11 @@ impl Group {
 
     /// The shelves that this member asks for.
     pub fn shelves(&self) -> Shelves {
-        if self.is_admin() { self.shape.shelves() } else { self.shape.shelves_for(self.membership.leaf) }
+        if self.admin_secret.is_some() {
+            self.shape.shelves()
+        } else {
+            self.shape.shelves_for(self.membership.leaf)
+        }
     }
 
     /// The key that fetches from the mailbox.
@@ -143,7 +162,10 @@ impl Group {
     pub fn post_key(&self) -> Option<SigningKey> {
         let admin_secret = self.admin_secret.as_ref().filter(|_| self.state.announce);
         let may = !self.state.closed && (admin_secret.is_some() || !self.state.announce);
-        may.then(|| post_key(&self.signed_key, admin_secret))
+        let given = || {
+            self.post_seed.as_ref().filter(|_| !self.state.closed).map(|seed| SigningKey::from_seed(seed.0))
+        };
+        may.then(|| post_key(&self.signed_key, admin_secret)).or_else(given)
     }
 
     /// The keys of every post that has not expired, oldest first, each with the number of the record that made it.
@@ -190,7 +212,7 @@ impl Group {
 
 /// The shelves that the holder of `leaf` asks for, by a record that they have yet to open.
 pub fn shelves_for(record: &SignedRecord, leaf: u16) -> Option<Shelves> {
-    Some(split_body(record)?.0.shelves_for(leaf))
+    Some(split_body(record)?.1.shelves_for(leaf))
 }
 
 pub(crate) fn read_key(key: &Secret) -> SigningKey {
@@ -212,9 +234,9 @@ pub(crate) fn seal_body(
     [codec::encode(&(VERSION, shape)), root.seal(&("body", number), &(key, state))].concat()
 }
 
-fn split_body(record: &SignedRecord) -> Option<(Shape, &[u8])> {
+fn split_body(record: &SignedRecord) -> Option<(u8, Shape, &[u8])> {
     match codec::decode_prefix::<(u8, Shape)>(&record.record.body).ok()? {
-        ((VERSION, shape), sealed) if shape.is_valid() => Some((shape, sealed)),
+        ((version @ 1..=VERSION, shape), sealed) if shape.is_valid() => Some((version, shape, sealed)),
         _ => None,
     }
 }

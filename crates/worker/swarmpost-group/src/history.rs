@@ -53,6 +53,12 @@ pub enum EventKind {
     Renamed,
     /// The last admin left.
     Closed,
+    /// Members became posters.
+    PosterAdded,
+    /// They are posters no longer.
+    PosterRemoved,
+    /// Posts have another timer.
+    TimerSet,
 }
 
 impl Step {

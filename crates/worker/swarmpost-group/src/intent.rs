@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use swarmpost_envelope::Address;
+use swarmpost_envelope::{Address, Timer};
 use swarmpost_wire::record::SUCCESSIONS_MAX;
 
-use crate::{ADMINS_MAX, MEMBERS_MAX};
+use crate::{ADMINS_MAX, MEMBERS_MAX, POSTERS_MAX};
 
 /// Names an intent in the group's history, so that no retry, copy or backup carries it out twice.
 pub type IntentId = [u8; 8];
@@ -34,20 +34,38 @@ pub enum Wish {
     Close(Address, u32),
     /// Makes a record, even if nothing else changes. Every reader hears of that.
     Renew,
+    /// Makes members [posters](crate::Terms::posters).
+    AddPosters(Vec<Address>),
+    /// Ends that.
+    RemovePosters(Vec<Address>),
+    /// Sets the timer of posts, unless a later one has been set.
+    SetTimer(Timer),
+    /// Opens a registrar's group that an earlier release let it close, with nobody else in it.
+    Reopen,
 }
 
 impl Wish {
     /// Whom it is about.
     pub fn people(&self) -> &[Address] {
         match self {
-            Self::Add(people) | Self::Remove(people) | Self::Promote(people) | Self::Demote(people) => people,
+            Self::Add(people)
+            | Self::Remove(people)
+            | Self::Promote(people)
+            | Self::Demote(people)
+            | Self::AddPosters(people)
+            | Self::RemovePosters(people) => people,
             Self::Release(person, _) | Self::Close(person, _) => std::slice::from_ref(person),
-            Self::Rename(_) | Self::Renew => &[],
+            Self::Rename(_) | Self::Renew | Self::SetTimer(_) | Self::Reopen => &[],
         }
     }
 
     pub(crate) fn strike(&mut self, others: &[Address]) {
-        if let Self::Add(people) | Self::Remove(people) | Self::Promote(people) | Self::Demote(people) = self
+        if let Self::Add(people)
+        | Self::Remove(people)
+        | Self::Promote(people)
+        | Self::Demote(people)
+        | Self::AddPosters(people)
+        | Self::RemovePosters(people) = self
         {
             let others = BTreeSet::from_iter(others);
             people.retain(|person| !others.contains(person));
@@ -110,4 +128,10 @@ pub enum Rejection {
     /// The record, or its shard, is full.
     #[error("the group's swarm has no room for it")]
     NoRoom,
+    /// Past [`POSTERS_MAX`].
+    #[error("a group can have {POSTERS_MAX} posters")]
+    TooManyPosters,
+    /// See [`crate::Charter::registrar`].
+    #[error("a team or all-staff stays with the registrar, who is its admin for good")]
+    StaysWithRegistrar,
 }

@@ -5,7 +5,6 @@
 //! `docs/protocol/groups.md` has the formats.
 
 pub mod account;
-mod book_note;
 mod bridge;
 mod change;
 mod charter;
@@ -16,15 +15,16 @@ mod exposure;
 mod group;
 mod history;
 mod intent;
-mod leave_note;
 mod mark;
 mod merge;
 mod moves;
+mod notes;
 mod overrule;
 mod review;
 mod roll;
 mod secret;
 mod signed;
+mod terms;
 pub mod tracker;
 mod tree;
 
@@ -37,16 +37,19 @@ pub use group::{Admin, Group, Shut, State, shelves_for};
 pub use history::{Event, EventKind, Step};
 pub use intent::{Intent, IntentId, Outcome, Rejection, Wish};
 pub use merge::{Lost, Merge};
-pub use moves::{BOOKS_MAX, Books, LatestKeys};
+pub use moves::LatestKeys;
 pub use review::{Cause, Question};
 pub use roll::Authors;
 pub use secret::Secret;
 pub use swarmpost_wire::held::Mark;
+pub use terms::{Books, Terms};
 
 /// The most members of one group.
 pub const MEMBERS_MAX: usize = 65_536;
 /// The most admins of one group. Every reader fetches their list with each change.
 pub const ADMINS_MAX: usize = 16;
+/// The most posters of one group. Every reader fetches a key for each of them with each change.
+pub const POSTERS_MAX: usize = 32;
 /// The largest group whose members can all list one another, and the most people that one change names.
 pub const LISTED_MAX: usize = 200;
 /// The longest name, in bytes.

@@ -14,7 +14,9 @@ use swarmpost_envelope::Address;
 use swarmpost_wire::held::Held;
 use swarmpost_wire::record::{HISTORY, RecordId};
 
-use crate::EventKind::{self, Closed, Demoted, Joined, Left, Promoted, Removed, Renamed};
+use crate::EventKind::{
+    self, Closed, Demoted, Joined, Left, PosterAdded, PosterRemoved, Promoted, Removed, Renamed,
+};
 use crate::{Event, Group, IntentId, Outcome, Step, Wish};
 
 /// What a step can list beside 200 people. Any more lost steps take another record.
@@ -57,6 +59,7 @@ pub struct Merge {
 enum Right {
     Membership,
     Office,
+    Posting,
 }
 
 /// What one event says of one person's right.
@@ -155,7 +158,7 @@ impl Lost {
         let mut subjects = BTreeSet::from_iter(union.lost.keys().chain(union.swarm.keys()));
         subjects.extend(had.iter().flat_map(|had| had.keys().chain(has.keys())));
 
-        let (mut doubtful, mut left_out) = ([Vec::new(), Vec::new()], None);
+        let (mut doubtful, mut left_out) = ([const { Vec::new() }; 3], None);
         for key @ &(person, right) in subjects {
             let [grant, ending] = right.kinds();
             let was_held = had.as_ref().is_some_and(|had| had.contains_key(key));
@@ -169,7 +172,7 @@ impl Lost {
                 // It is told even if it is so already, to overtake the intents that did not know of it.
                 _ => {
                     since.is_some()
-                        || fact.number == UNMERGED && (right == Right::Membership || fact.kind == Demoted)
+                        || fact.number == UNMERGED && (right == Right::Membership || fact.kind == ending)
                 }
             };
             let is_held =
@@ -181,13 +184,15 @@ impl Lost {
             }
             if is_owed {
                 // An admin who was put out and added again loses only their office.
-                let kind = if right == Right::Office && !fact.kind.gives() { Demoted } else { fact.kind };
+                let kind = if right != Right::Membership && !fact.kind.gives() { ending } else { fact.kind };
                 merge.changes.entry(kind).or_default().insert(person);
             }
-            left_out = (!is_held).then_some(person);
+            if right == Right::Membership {
+                left_out = (!is_held).then_some(person);
+            }
         }
-        let [added, promoted] = doubtful;
-        merge.doubtful = vec![Wish::Add(added), Wish::Promote(promoted)];
+        let [added, promoted, posters] = doubtful;
+        merge.doubtful = vec![Wish::Add(added), Wish::Promote(promoted), Wish::AddPosters(posters)];
         merge.doubtful.retain(|wish| !wish.people().is_empty());
 
         let missing = self.steps.iter().zip(&union.merged_in).filter(|(_, number)| **number == UNMERGED);
@@ -311,7 +316,9 @@ fn sift(steps: &mut Vec<Step>, lost: &Lost, group: &Group, trusted: Option<&Grou
     let listed = BTreeSet::from_iter(merges.iter().flat_map(|step| &step.intents).map(|(id, _)| *id));
     let (mut admins, mut former) = (trusted.map_or_else(|| lost.admins.clone(), admins), BTreeSet::new());
     for step in &lost.steps {
-        let ended = subjects(&step.events).filter(|(_, kind)| !kind.gives()).map(|((person, _), _)| person);
+        let ended = subjects(&step.events)
+            .filter(|((_, right), kind)| *right != Right::Posting && !kind.gives())
+            .map(|((person, _), _)| person);
         if trusted.is_some() || listed.contains(&step.id) {
             former.extend(ended)
         } else {
@@ -353,7 +360,7 @@ fn unnamed_events(old: &Group, new: &Group, after: u32, steps: &[LostStep]) -> V
     let given = had.iter().filter(|(_, since)| **since > after).map(|(key, _)| (*key, key.1.kinds()[0]));
     let is_ended = |&((person, right), since): &((Address, Right), u32)| match right {
         _ if had.contains_key(&(person, right)) => false,
-        Right::Office => since <= after,
+        Right::Office | Right::Posting => since <= after,
         // The roll of an announcement group has only its admins.
         Right::Membership => {
             has_roster && since <= after
@@ -378,13 +385,14 @@ impl Right {
         match self {
             Self::Membership => [Joined, Removed],
             Self::Office => [Promoted, Demoted],
+            Self::Posting => [PosterAdded, PosterRemoved],
         }
     }
 }
 
 impl EventKind {
     pub(crate) fn gives(self) -> bool {
-        matches!(self, Joined | Promoted)
+        matches!(self, Joined | Promoted | PosterAdded)
     }
 }
 
@@ -394,7 +402,8 @@ fn subjects(events: &[Event]) -> impl Iterator<Item = ((Address, Right), EventKi
         let rights: &[Right] = match event.kind {
             Joined => &[Right::Membership],
             Promoted | Demoted => &[Right::Office],
-            _ => &[Right::Membership, Right::Office],
+            PosterAdded | PosterRemoved => &[Right::Posting],
+            _ => &[Right::Membership, Right::Office, Right::Posting],
         };
         event.people.iter().flat_map(move |one| rights.iter().map(move |right| ((*one, *right), event.kind)))
     })
@@ -407,7 +416,11 @@ fn rights(group: &Group) -> BTreeMap<(Address, Right), u32> {
         .into_iter()
         .flatten()
         .map(|(one, membership)| ((one, Right::Membership), membership.joined));
-    members.chain(group.state.admins.iter().map(|one| ((one.address, Right::Office), one.since))).collect()
+    let posters = group.terms.posters.iter().map(|one| ((one.address, Right::Posting), one.since));
+    members
+        .chain(posters)
+        .chain(group.state.admins.iter().map(|one| ((one.address, Right::Office), one.since)))
+        .collect()
 }
 
 fn admins(group: &Group) -> BTreeSet<Address> {

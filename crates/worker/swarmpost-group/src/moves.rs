@@ -1,47 +1,23 @@
 //! Members who have signed devices out. Their leaves are sealed to the key that they have moved to, and the group's keys change.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
+use crate::tree::Holder;
+use crate::{Group, MembershipId};
 use serde::{Deserialize, Serialize};
-use swarmpost_base::{MailboxId, PublicKey};
+use swarmpost_base::PublicKey;
 use swarmpost_envelope::Address;
 use swarmpost_wire::lock::Rank;
-use swarmpost_wire::record::SUMS;
 
-use crate::draft::Draft;
-use crate::tree::Holder;
-use crate::{Group, MembershipId, Secret};
-
-/// The slot of the shelf [`SUMS`] that tells ordinary members which moves the record has followed, and then any [`Books`].
-/// It opens only under the number of the record that wrote it, since 0.5.0 carries it over unchanged.
-const FOLLOWED_SLOT: u32 = 0;
-const FOLLOWED: &str = "followed moves";
-
-/// By the start of each address.
-type Followed = BTreeMap<[u8; 12], Rank>;
-
-/// The books of the organisations that can revoke a group's members.
-pub type Books = BTreeSet<MailboxId>;
-/// Each may cost a request before a post.
-pub const BOOKS_MAX: usize = 16;
+/// Tells ordinary members which moves a record has followed, by the start of each address.
+pub(crate) type Followed = BTreeMap<[u8; 12], Rank>;
 
 fn start_of(address: &Address) -> [u8; 12] {
     *address.as_bytes().first_chunk().expect("an address has 32 bytes")
 }
 
-impl Draft<'_> {
-    pub(crate) fn put_followed<'a>(
-        &mut self,
-        key: &Secret,
-        holders: impl Iterator<Item = &'a Holder>,
-        books: &Books,
-    ) {
-        let moved = holders.filter_map(|holder| Some((start_of(&holder.address), holder.moved?.rank)));
-        let (place, followed) = ((FOLLOWED, self.number), Followed::from_iter(moved));
-        let sealed =
-            if books.is_empty() { key.seal(&place, &followed) } else { key.seal(&place, &(followed, books)) };
-        self.put(SUMS, FOLLOWED_SLOT, sealed);
-    }
+pub(crate) fn followed<'a>(holders: impl Iterator<Item = &'a Holder>) -> Followed {
+    holders.filter_map(|holder| Some((start_of(&holder.address), holder.moved?.rank))).collect()
 }
 
 /// The key in force of each person who is known to have moved.
@@ -89,23 +65,10 @@ impl Group {
 
     /// Those of the listed members' `keys` that the record says it has not followed.
     pub(crate) fn unfollowed_moves(&self, keys: &LatestKeys) -> impl Iterator<Item = (Address, PublicKey)> {
-        let followed = self.followed().map(|(followed, _)| followed);
         self.state.listed.iter().filter_map(move |member| {
             let (rank, key) = keys.get(member)?;
-            (followed.as_ref()?.get(&start_of(member)) < Some(rank)).then_some((*member, *key))
+            (self.followed.as_ref()?.get(&start_of(member)) < Some(rank)).then_some((*member, *key))
         })
-    }
-
-    /// Those that the record names.
-    pub(crate) fn books(&self) -> Books {
-        self.followed().map(|(_, books)| books).unwrap_or_default()
-    }
-
-    pub(crate) fn followed(&self) -> Option<(Followed, Books)> {
-        let number = self.notes.first().map_or(self.held.id(), |note| note.parent).number;
-        let (place, sealed) = ((FOLLOWED, number), self.held.slots().get(SUMS, FOLLOWED_SLOT)?);
-        let key = &self.signed_key;
-        key.open(&place, sealed).or_else(|| Some((key.open(&place, sealed)?, Books::new())))
     }
 
     /// For an admin, the members whose leaves were sealed to a new key after record `number`, and after they joined.

@@ -51,11 +51,15 @@ pub(crate) fn supersede(questions: &mut Vec<Question>, later: &Wish) {
         (Wish::Add(_), Wish::Add(_))
         | (Wish::Remove(_), Wish::Add(_))
         | (Wish::Promote(_) | Wish::Demote(_), Wish::Promote(_) | Wish::Demote(_))
+        | (
+            Wish::AddPosters(_) | Wish::RemovePosters(_),
+            Wish::AddPosters(_) | Wish::RemovePosters(_) | Wish::Remove(_),
+        )
         | (Wish::Add(_) | Wish::Remove(_) | Wish::Promote(_) | Wish::Demote(_), Wish::Remove(_)) => {
             wish.strike(later.people());
             !wish.people().is_empty()
         }
-        (Wish::Rename(_), Wish::Rename(_)) => false,
+        (Wish::Rename(_), Wish::Rename(_)) | (Wish::SetTimer(_), Wish::SetTimer(_)) => false,
         _ => true,
     });
 }
@@ -142,11 +146,19 @@ impl<'a> Review<'a> {
                 None => !may_be_ousted && !is_touched(person),
             }),
             Wish::Promote(people) => people.retain(|person| !may_be_demoted && !is_touched(person)),
-            Wish::Remove(people) | Wish::Demote(people) => people.retain(|person| !is_touched(person)),
+            Wish::AddPosters(people) => people.retain(|person| !may_be_ousted && !is_touched(person)),
+            Wish::Remove(people) | Wish::Demote(people) | Wish::RemovePosters(people) => {
+                people.retain(|person| !is_touched(person))
+            }
             Wish::Rename(name) if is_unseen(self.group.state.named_in) => {
                 name.clone_from(&self.group.state.name)
             }
-            Wish::Rename(_) | Wish::Release(..) | Wish::Close(..) | Wish::Renew => return None,
+            Wish::Rename(_)
+            | Wish::Release(..)
+            | Wish::Close(..)
+            | Wish::Renew
+            | Wish::SetTimer(_)
+            | Wish::Reopen => return None,
         }
         held.strike(intent.wish.people());
         self.what_is_left(Question { wish: held, made_at, cause: Cause::Overtaken })
@@ -162,8 +174,11 @@ impl<'a> Review<'a> {
             Wish::Remove(people) => people.retain(|person| is_member(person) != Some(false)),
             Wish::Promote(people) => people.retain(|person| self.admin_since(person).is_none()),
             Wish::Demote(people) => people.retain(|person| self.admin_since(person).is_some()),
+            Wish::AddPosters(people) => people.retain(|person| !self.group.terms.has_poster(person)),
+            Wish::RemovePosters(people) => people.retain(|person| self.group.terms.has_poster(person)),
+            Wish::SetTimer(timer) => return (Some(*timer) > self.group.terms.timer).then_some(question),
             Wish::Rename(name) => return (*name != self.group.state.name).then_some(question),
-            Wish::Release(..) | Wish::Close(..) | Wish::Renew => {}
+            Wish::Release(..) | Wish::Close(..) | Wish::Renew | Wish::Reopen => {}
         }
         (!question.wish.people().is_empty()).then_some(question)
     }

@@ -94,14 +94,24 @@ struct Roll {
 impl Group {
     /// Who may have written its posts. A large group that only release 0.2.0 has changed lets anyone pass.
     pub fn authors(&self) -> Authors {
+        self.people(self.state.announce)
+    }
+
+    /// Its members, in the same form. A large group for announcements may not tell ordinary members.
+    pub fn members(&self) -> Option<Authors> {
+        (self.needs_roll() || !self.state.listed.is_empty()).then(|| self.people(false))
+    }
+
+    /// Its members, or only its `announcers`.
+    fn people(&self, announcers: bool) -> Authors {
         let steps = self.steps();
-        let roll = self.roll(&steps);
-        let (mut ends, mut known_from) = self.bring_up_to_date(&roll, &steps);
-        let named = match self.state.announce {
-            true => self.state.admins.iter().map(|admin| admin.address).collect(),
+        let roll = if announcers { Roll::default() } else { self.roll(&steps) };
+        let (mut ends, mut known_from) = self.bring_up_to_date(&roll, &steps, announcers);
+        let named = match announcers {
+            true => self.state.admins.iter().chain(&self.terms.posters).map(|one| one.address).collect(),
             false => self.state.listed.clone(),
         };
-        if !self.needs_roll() {
+        if announcers || !self.needs_roll() {
             ends.retain(|_, end| *end != STILL_IN);
             ends.extend(named.iter().map(|person| (print(&self.mailbox, person), STILL_IN)));
         } else if !names_everyone_since(&roll, &steps) {
@@ -109,7 +119,7 @@ impl Group {
         }
         for (number, disputed) in &self.overruled {
             // Its members could post until it was overruled.
-            for (end, prints) in disputed.authors().by_end {
+            for (end, prints) in disputed.people(announcers).by_end {
                 for print in prints {
                     let own = ends.entry(print).or_default();
                     *own = end.min(*number).max(*own);
@@ -135,7 +145,7 @@ impl Group {
         key: &Secret,
         members: impl ExactSizeIterator<Item = &'a Address>,
     ) -> Option<()> {
-        if self.state.announce || members.len() <= LISTED_MAX && names_everyone(step) {
+        if members.len() <= LISTED_MAX && names_everyone(step) {
             return Some(());
         }
         let steps = self.steps();
@@ -146,7 +156,7 @@ impl Group {
         {
             return Some(());
         }
-        let (mut ends, known_from) = self.bring_up_to_date(&roll, &steps);
+        let (mut ends, known_from) = self.bring_up_to_date(&roll, &steps, false);
         ends.values_mut().for_each(|end| *end = step.number.min(*end));
         let before = self.holders()?.into_iter().flatten();
         ends.extend(before.map(|holder| (print(&self.mailbox, &holder.address), step.number)));
@@ -175,7 +185,7 @@ impl Group {
     }
 
     fn needs_roll(&self) -> bool {
-        !self.state.announce && self.state.listed.is_empty() && self.state.count > 0
+        (!self.state.announce || self.terms.has_roll) && self.state.listed.is_empty() && self.state.count > 0
     }
 
     /// An empty one, if there is none or `steps` no longer hold its key.
@@ -209,19 +219,16 @@ impl Group {
     }
 
     /// The roll with what later steps say, and the first key under which nobody went unnamed.
-    fn bring_up_to_date(&self, roll: &Roll, steps: &[Step]) -> (Ends, u32) {
+    fn bring_up_to_date(&self, roll: &Roll, steps: &[Step], announcers: bool) -> (Ends, u32) {
         let (mut ends, mut known_from) = (roll.ends.clone(), roll.known_from);
         for step in steps.iter().filter(|step| step.number > roll.number) {
             // No event names a founder, or the admin who closes a group.
-            ends.insert(
-                print(&self.mailbox, &step.by),
-                if self.state.announce { step.number } else { STILL_IN },
-            );
+            ends.insert(print(&self.mailbox, &step.by), if announcers { step.number } else { STILL_IN });
             for event in &step.events {
                 let end = match event.kind {
-                    EventKind::Joined if !self.state.announce => STILL_IN,
+                    EventKind::Joined if !announcers => STILL_IN,
                     EventKind::Left | EventKind::Removed => step.number,
-                    EventKind::Demoted if self.state.announce => step.number,
+                    EventKind::Demoted | EventKind::PosterRemoved if announcers => step.number,
                     _ => continue,
                 };
                 ends.extend(event.people.iter().map(|person| (print(&self.mailbox, person), end)));

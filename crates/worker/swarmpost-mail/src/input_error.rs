@@ -113,8 +113,11 @@ pub enum InputError {
     /// The person is an ordinary member, or none.
     #[error("that person is not an admin of the group, as far as this device has heard")]
     NotAnAdmin,
+    /// They were to stop being one.
+    #[error("that person is not one of the group's posters")]
+    NotAPoster,
     /// The group is for announcements.
-    #[error("only the group's admins may post there")]
+    #[error("only the group's admins may post there, and the posters whom they choose")]
     OnlyAdminsPost,
     /// See [`crate::Tx::join_group`].
     #[error("you have not joined that group yet")]

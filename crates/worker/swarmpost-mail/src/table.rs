@@ -60,6 +60,7 @@ pub(crate) enum Kind {
     AwaitedDate,
     Endorsers,
     TimerEnd,
+    Unfinished,
 }
 
 impl<T: Serialize + DeserializeOwned> Table<T> {

@@ -5,16 +5,20 @@
 
 use std::collections::BTreeMap;
 
+use serde::{Deserialize, Serialize};
 use swarmpost_base::{MailboxId, SigningKey, codec};
 use swarmpost_envelope::DeviceKeys;
 use swarmpost_group::{Draft, Secret};
 use swarmpost_wire::held::Held;
 use swarmpost_wire::lock::Organisation;
-use swarmpost_wire::record::{PUT_BYTES_MAX, SHELVES, SLOT_OVERHEAD_BYTES, SUCCESSIONS, Shelves, Slot};
+use swarmpost_wire::record::{
+    IS_BOOK, PUT_BYTES_MAX, SHELVES, SLOT_OVERHEAD_BYTES, SUCCESSIONS, Shelves, Slot,
+};
 
-use crate::{Entry, hints};
+use crate::{Entry, revoked};
 
-const VERSION: u8 = 1;
+/// The first has no [`Teams`], and lists the revoked by hashes.
+const VERSION: u8 = 2;
 /// After so many changes of the list's key, the book's stays the same.
 const LAST_EPOCH: u32 = 1 << 18;
 const FIRST_SHELF: u8 = SUCCESSIONS + 1;
@@ -28,6 +32,21 @@ const WRITTEN_BYTES_MAX: usize = PUT_BYTES_MAX - 12 * 1024;
 /// In each slot. The oldest go first.
 const FORMER_NAMES_BYTES_MAX: usize = 1024;
 
+/// Says that one person is on one team's list. Only the team's members know its mailbox, so only they can tell which.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct TeamMark([u8; 4]);
+
+impl TeamMark {
+    /// For the team that lives in `mailbox`, and the person with `id`.
+    pub fn new(mailbox: &MailboxId, id: &str) -> Self {
+        let hash = blake3::derive_key("swarmpost 7 team mark", &codec::encode(&(mailbox, id)));
+        Self(*hash.first_chunk().expect("a hash has 32 bytes"))
+    }
+}
+
+/// By ID: a version of the person's [`crate::Details`], and the teams that they had then.
+pub type Teams = BTreeMap<String, (u64, Vec<TeamMark>)>;
+
 /// What some slots hold.
 #[derive(Default)]
 pub struct Rows {
@@ -35,6 +54,8 @@ pub struct Rows {
     pub entries: Vec<Entry>,
     /// An ID, and a name that it had while somebody held it.
     pub former_names: Vec<(String, String)>,
+    /// Those of the entries that have them.
+    pub teams: Teams,
 }
 
 /// The key of one epoch.
@@ -54,11 +75,13 @@ impl BookKey {
 
     /// What is in the slots that were written after record `number`.
     pub fn rows(&self, held: &Held, number: u32) -> Rows {
-        let slots = held.slots().since(number, Shelves(Shelves::ALL.0 & !Shelves::OWN.with(hints::SHELF).0));
+        let slots =
+            held.slots().since(number, Shelves(Shelves::ALL.0 & !Shelves::OWN.with(revoked::SHELF).0));
         let mut all = Rows::default();
         for (_, rows) in self.open(slots) {
             all.entries.extend(rows.entries);
             all.former_names.extend(rows.former_names);
+            all.teams.extend(rows.teams);
         }
         all
     }
@@ -74,8 +97,14 @@ impl BookKey {
         let open = |(epoch, place, sealed): (u32, (u8, u32), Vec<u8>)| {
             key = key.back_to(epoch);
             let (entries, rest): (Vec<Entry>, Vec<u8>) = key.key.open(&place, &sealed)?;
-            let (former_names, _padding) = codec::decode_prefix(&rest).unwrap_or_default();
-            Some((place, Rows { entries, former_names }))
+            let (former_names, rest) = codec::decode_prefix(&rest).unwrap_or_default();
+            let (marks, _padding): (Vec<Vec<_>>, _) = codec::decode_prefix(rest).unwrap_or_default();
+            let teams = entries
+                .iter()
+                .zip(marks)
+                .map(|(it, marks)| (it.id.clone(), (it.details.version, marks)))
+                .collect();
+            Some((place, Rows { entries, former_names, teams }))
         };
         slots.into_iter().filter_map(open).collect()
     }
@@ -122,7 +151,7 @@ impl Registry {
     /// The record after `held`, for those who have `list_key`, with as many of `entries` merged in as fit one piece.
     ///
     /// A new epoch comes after `used`, which is the highest that the registrar has known, since a swarm may have lost some.
-    pub fn with(&self, held: &Held, list_key: &Secret, used: u32, entries: &[Entry]) -> Held {
+    pub fn with(&self, held: &Held, list_key: &Secret, used: u32, entries: &[Entry], teams: &Teams) -> Held {
         let key = BookKey::of(held, list_key).filter(|key| key.epoch >= used).unwrap_or_else(|| {
             let epoch = used.max(body(held).map_or(0, |(epoch, _)| epoch)).saturating_add(1);
             self.last.back_to(epoch.min(LAST_EPOCH))
@@ -134,8 +163,9 @@ impl Registry {
         let stored = slots.keys().filter_map(|&(shelf, index)| {
             Some(Slot { shelf, index, written: 0, data: held.slots().get(shelf, index)?.clone() })
         });
-        let mut former = BTreeMap::new();
-        for (place, Rows { entries, former_names: mut names }) in key.open(stored) {
+        let (mut former, mut old_teams) = (BTreeMap::new(), Teams::new());
+        for (place, Rows { entries, former_names: mut names, teams }) in key.open(stored) {
+            old_teams.extend(teams);
             for old in entries {
                 let slot = slots.entry(place).or_default().entry(old.id.clone());
                 let new = slot.and_modify(|new| *new = new.merged(&old)).or_insert_with(|| old.clone());
@@ -146,26 +176,32 @@ impl Registry {
             while codec::encoded_len(&names) > FORMER_NAMES_BYTES_MAX {
                 names.remove(0);
             }
-            former.extend((!names.is_empty()).then(|| (place, codec::encode(&names))));
+            former.insert(place, names);
         }
-        let (mut draft, mut hinted, mut bytes) = (Draft::after(held), hints::Changes::default(), 0);
+        let (mut draft, mut listed, mut bytes) = (Draft::after(held), revoked::Changes::default(), 0);
         for (place, entries) in slots {
             if bytes > WRITTEN_BYTES_MAX {
                 break;
             }
             let entries = Vec::from_iter(entries.into_values());
-            let hint_bytes: usize = entries.iter().map(|entry| hinted.follow(held, entry)).sum();
-            // They stand where 0.5.0 has only padding, so that it can still read the slot.
-            let mut rest = former.remove(&place).unwrap_or_default();
+            let listed_bytes: usize = entries.iter().map(|entry| listed.follow(held, entry)).sum();
+            let marks = Vec::from_iter(entries.iter().map(|entry| {
+                let mut known = [teams, &old_teams].into_iter().filter_map(|all| all.get(&entry.id));
+                known
+                    .find(|(version, _)| *version == entry.details.version)
+                    .map_or(&[][..], |(_, marks)| marks)
+            }));
+            let mut rest = codec::encode(&(former.remove(&place).unwrap_or_default(), marks));
             let entry_bytes = codec::encoded_len(&entries);
             while !(entry_bytes + codec::encoded_len(&rest)).is_multiple_of(PADDING_BYTES) {
                 rest.push(0);
             }
             let data = [codec::encode(&key.epoch), key.key.seal(&place, &(entries, rest))].concat();
-            bytes += data.len() + SLOT_OVERHEAD_BYTES + hint_bytes;
+            bytes += data.len() + SLOT_OVERHEAD_BYTES + listed_bytes;
             draft.put(place.0, place.1, data);
         }
-        hinted.0.iter().for_each(|(index, hints)| draft.put(hints::SHELF, *index, codec::encode(hints)));
+        listed.slots().for_each(|(index, data)| draft.put(revoked::SHELF, index, data));
+        draft.flags.push(IS_BOOK);
         // Shelves that the swarm has lost are emptied, and then written again.
         (FIRST_SHELF..SHELVES)
             .filter(|&shelf| held.lacking().contains(shelf))
@@ -185,7 +221,6 @@ impl Registry {
 
 /// The epoch, and its key as it is sealed for the list.
 fn body(held: &Held) -> Option<(u32, Vec<u8>)> {
-    codec::decode_versioned(VERSION, &held.record()?.record.body)
-        .ok()
-        .filter(|(epoch, _)| *epoch <= LAST_EPOCH)
+    let (version, epoch, sealed): (u8, _, _) = codec::decode(&held.record()?.record.body).ok()?;
+    ((1..=VERSION).contains(&version) && epoch <= LAST_EPOCH).then_some((epoch, sealed))
 }

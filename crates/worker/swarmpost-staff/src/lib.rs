@@ -7,11 +7,11 @@ mod book;
 mod code;
 mod entry;
 pub mod export;
-pub mod hints;
 mod moves;
+pub mod revoked;
 pub mod sheet;
 
-pub use book::{BookKey, Registry, Rows};
+pub use book::{BookKey, Registry, Rows, TeamMark, Teams};
 pub use code::Code;
 pub use entry::{Details, Entry, Holder};
 pub use moves::Moves;

@@ -32,7 +32,7 @@ fn person(number: usize, name: &str) -> Entry {
 fn write(held: &Held, list_key: u8, used: u32, entries: &[Entry]) -> Held {
     let (registry, book) = (registry(), registry().organisation().book);
     let pieces = registry
-        .with(held, &Secret([list_key; 32]), used, entries)
+        .with(held, &Secret([list_key; 32]), used, entries, &Default::default())
         .upload(held.id().number, Shelves::default());
     assert!(pieces.len() == 1 && pieces[0].is_valid());
     held.check(&book, &pieces[0], Some(registry.admin().public())).unwrap()

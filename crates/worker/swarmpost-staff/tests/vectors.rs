@@ -48,7 +48,7 @@ fn the_published_vectors_hold() {
         holder: Some(Holder { enrolled_at: 2, address: keys.address(), moves: Moves::default() }),
         ..Entry::default()
     };
-    let book = registry.with(&Held::default(), &Secret([5; 32]), 0, &[entry]);
+    let book = registry.with(&Held::default(), &Secret([5; 32]), 0, &[entry], &Default::default());
     assert_eq!(book.record().unwrap().record.body, bytes("body"));
     assert_eq!(book.slots().get(47, 17).unwrap()[..], bytes("slot"));
 

@@ -17,7 +17,7 @@ test("an admin vouches on the page, and a member goes on without waiting", async
 
   await page.locator("#conversations a", { hasText: "Mine" }).getByText("waits for you").waitFor();
   await write("Cannot wait");
-  await page.getByText("Your posts here wait for this group's admins.").waitFor();
+  await page.getByText("may still have the key, so your posts here wait.").waitFor();
   assert.ok(await button("Vouch for it").isHidden());
   await button("Send without waiting").click();
   await answer("Send anyway");

@@ -67,6 +67,36 @@ test("a registrar imports and revokes on the page, and a worker's page follows",
   await worker.screenshot("revoked");
 });
 
+test("a deputy is made a poster, and is asked at once about an urgent post that waits", async (context) => {
+  const [registrar, invites] = [newWorker(), join(world.folder, "deputies")];
+  const sheet = file("deputies.csv", "id,name,office,teams\nD1,Deputy,,\nD2,Driver,,\n");
+  registrar.run("staff", "import", sheet, "--invites", invites, "--wait");
+  const [deputy, driver] = ["D1", "D2"].map((id) => join(world.folder, id));
+  run("--home", deputy, "init", "--invite", join(invites, "D1"));
+  run("--home", driver, "init", "--invite", join(invites, "D2"));
+  for (const home of [registrar.home, deputy, driver]) run("--home", home, "sync");
+  registrar.run("group", "poster", "add", "all-staff", "D1", "--wait");
+  // The registrar is away, so the signed-out devices keep the key.
+  run("--home", driver, "sign-out");
+
+  const worker = await open(context, deputy);
+  await worker.open("all-staff");
+  await worker.page.getByLabel("Urgent").check();
+  await worker.write("Evacuate");
+  await worker.page.getByText("Your urgent post to").waitFor();
+  await worker.answer("Send anyway");
+  await worker.message("Evacuate").getByText("Saved").waitFor();
+
+  const office = await open(context, registrar.home);
+  await office.open("all-staff");
+  await office.button("Details").click();
+  await office.button("End poster").click();
+  assert.ok(await office.button("Make admin").isHidden());
+  assert.ok(await office.button("Close group").isHidden());
+  await office.answer("End poster");
+  await worker.page.getByText("Only admins can post in this group").waitFor();
+});
+
 test(
   "people who are listed before the page hears that it is the registrar's can be invited",
   UI_ONLY,

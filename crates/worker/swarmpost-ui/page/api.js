@@ -42,6 +42,10 @@ import { shell } from "./shell.js";
  *
  * @typedef {object} Group
  * @property {string[]} admins
+ * @property {string[]} posters They may post announcements and call rolls, and can change nothing.
+ * @property {boolean} is_registrars Whether it is a team or all-staff, whose only admin is the registrar.
+ * @property {boolean} may_call_roll
+ * @property {number | null} urgent_waits The last urgent post that waits, and would go if its author chose.
  * @property {boolean} you_are_admin
  * @property {boolean} announce
  * @property {boolean} may_post

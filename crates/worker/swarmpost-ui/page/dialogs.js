@@ -44,7 +44,7 @@ export function showDialogs(state, open) {
 
   find("h2", "details-title").textContent = nameOr(name, address);
   Object.assign(find("button", "part"), {
-    hidden: !!group && group.state !== "active",
+    hidden: !!group && (group.state !== "active" || (isAdmin && group.is_registrars)),
     textContent: group ? groupEnding : blocked ? "Unblock" : "Block",
     onclick: part,
   });

@@ -12,7 +12,8 @@ import { count, isolated, nameOr } from "./format.js";
  * @param {Group} group
  * @param {boolean} isAdmin
  */
-export function drawMembers(state, key, { admins, members, member_count, state: membership }, isAdmin) {
+export function drawMembers(state, key, group, isAdmin) {
+  const { admins, posters, members, member_count, state: membership } = group;
   // The last list that came has the worker in it, and no later one will come.
   if (membership === "removed") return make("p", {}, "You were removed, so this device cannot tell who is in it.");
   if (membership === "left" || membership === "closed")
@@ -27,13 +28,16 @@ export function drawMembers(state, key, { admins, members, member_count, state: 
     make("button", { onclick: attempt(async () => (await ask(question, verb)) && changeGroup(key, change)) }, verb);
   /** @param {string} member */
   const drawOne = (member) => {
-    const [name, admin] = [nameOr(names.get(member), member), admins.includes(member)];
+    const name = nameOr(names.get(member), member);
+    const [admin, poster] = [admins.includes(member), posters.includes(member)];
+    const posting = group.announce ? "post here and call rolls" : "call rolls here";
     const changes = [
-      admin
-        ? offer("End admin", `Stop ${isolated(name)} from changing this group?`, { Demote: [member] })
-        : offer("Make admin", `Let ${isolated(name)} change this group, and remove you from it?`, {
-            Promote: [member],
-          }),
+      admin && offer("End admin", `Stop ${isolated(name)} from changing this group?`, { Demote: [member] }),
+      !admin &&
+        !group.is_registrars &&
+        offer("Make admin", `Let ${isolated(name)} change this group, and remove you from it?`, { Promote: [member] }),
+      poster && offer("End poster", `No longer let ${isolated(name)} ${posting}?`, { RemovePosters: [member] }),
+      !admin && !poster && offer("Make poster", `Let ${isolated(name)} ${posting}?`, { AddPosters: [member] }),
       offer("Remove", `Remove ${isolated(name)} from this group?`, { Remove: [member] }),
     ];
     return make(
@@ -41,6 +45,7 @@ export function drawMembers(state, key, { admins, members, member_count, state: 
       { title: member },
       make("bdi", {}, name),
       admin && make("span", { className: "tag" }, "admin"),
+      poster && make("span", { className: "tag" }, "poster"),
       ...(isAdmin && member !== state.address ? changes : []),
     );
   };
@@ -53,11 +58,12 @@ export function drawMembers(state, key, { admins, members, member_count, state: 
     found.replaceChildren(drawOne((await call("FindPerson", { person: person.value })).address));
   });
   const label = make("label", {}, "Change a member, by name or address", person);
-  const unlisted = make("li", {}, `${count(member_count - admins.length, "member")} not listed`);
+  const known = [...new Set([...admins, ...posters])];
+  const unlisted = make("li", {}, `${count(member_count - known.length, "member")} not listed`);
   return make(
     "div",
     {},
-    make("ul", {}, ...admins.map(drawOne), unlisted),
+    make("ul", {}, ...known.map(drawOne), unlisted),
     isAdmin && make("form", { onsubmit }, label, make("button", {}, "Find"), found),
   );
 }

@@ -10,12 +10,14 @@ import { isolated } from "./format.js";
 let openKey;
 /** Counts loads, so that a slow one cannot replace a later one. */
 let loads = 0;
+/** @type {Set<number>} The urgent posts that the worker has been asked about. */
+const offered = new Set();
 
 /**
  * @param {State} state
  * @param {Conversation | undefined} open
  */
-export async function showOwed({ progress }, open) {
+export async function showOwed({ progress, conversations }, open) {
   openKey = open?.key;
   find("button", "show-owed").hidden = progress.owed + progress.held === 0;
   const questions = open?.group?.questions ?? [];
@@ -24,6 +26,7 @@ export async function showOwed({ progress }, open) {
   find("button", "confirm-held").hidden = !open?.group?.you_are_admin && open?.group?.state !== "left";
   showAll(find("span", "held-text"), questions, (text) => make("p", {}, `${text[0].toUpperCase()}${text.slice(1)}.`));
   showLoss(open);
+  conversations.forEach(offerToGoOn);
   await listOwed();
 }
 
@@ -38,7 +41,19 @@ function showLoss(open) {
   find("button", "go-on").hidden = isAsked;
   find("span", "after-loss-text").textContent = isAsked
     ? "The network has lost data, which may have let a removed person back in. Posts here wait for your word."
-    : "Somebody who is out may still have the key. Your posts here wait for this group's admins.";
+    : "Somebody who is out may still have the key, so your posts here wait.";
+}
+
+/**
+ * An urgent post may be a call for help, so its author is asked at once, whichever conversation is open.
+ * @param {Conversation} conversation
+ */
+function offerToGoOn({ key, name, request, group }) {
+  const row = group?.urgent_waits;
+  if (!row || request || offered.has(row) || find("dialog", "question").open) return;
+  offered.add(row);
+  const question = `Your urgent post to ${isolated(name ?? "")} has not gone, since somebody who has left or been revoked might read it. Send it anyway, with the others that wait there?`;
+  attempt(async () => (await ask(question, "Send anyway")) && changeGroup(key, "Join"))();
 }
 
 /** A large group's list is slow to make, so it is fetched only for a dialog that shows it. */

@@ -53,7 +53,7 @@ export function showRollCalls(calls, open) {
   find("aside", "roll-calls").hidden = shown.length === 0;
   showAll(find("aside", "roll-calls"), shown, draw);
 
-  find("button", "call-roll").hidden = !open?.group?.you_are_admin;
+  find("button", "call-roll").hidden = !open?.group?.may_call_roll;
   find("button", "call-roll").onclick = () => open && askForOrder(open.key, open.name ?? "");
   // A phone that is put away may not run this page again for hours.
   onHidden = calls.some(({ yours }) => !yours) ? () => void sendNow().catch(() => {}) : () => {};

@@ -11,7 +11,9 @@ import { go } from "./navigation.js";
  * @property {string} called
  * @property {string} office
  * @property {string | null} address
- * @property {"invited" | "enrolled" | "revoked"} state
+ * @property {"invited" | "enrolled" | "revoked" | "revoking" | "reinstating" | "replacing"} state
+ * @property {boolean} queued Whether a change to the row is not yet in force.
+ * @property {string[]} missing_from The teams whose groups lack them.
  * @property {string[] | null} teams
  * @property {boolean} contested
  *
@@ -31,6 +33,15 @@ const STANDINGS = {
   rebuffed: "You are not enrolled",
   enrolled: "",
   revoked: "Your organisation has revoked this address.",
+};
+
+const STATES = {
+  enrolled: "",
+  invited: "invited",
+  revoked: "revoked",
+  revoking: "revocation not yet in force",
+  reinstating: "reinstatement not yet in force",
+  replacing: "replacement not yet in force",
 };
 
 const dialog = find("dialog", "staff");
@@ -59,7 +70,9 @@ async function list() {
 }
 
 /** @param {Colleague & {isRegistrar: boolean}} row */
-function draw({ id, called, office, address, state, teams, contested, isRegistrar }) {
+function draw({ id, called, office, address, state, queued, teams, missing_from, contested, isRegistrar }) {
+  const isOut = state === "revoked" || state === "revoking";
+  const places = (teams ?? []).map((team) => (missing_from.includes(team) ? `${team} (not in its group)` : team));
   const name = isolated(called);
   /** @type {(label: string, work: () => Promise<unknown>) => HTMLElement} */
   const button = (label, work) => make("button", { ariaLabel: `${label}: ${called}`, onclick: attempt(work) }, label);
@@ -82,18 +95,19 @@ function draw({ id, called, office, address, state, teams, contested, isRegistra
     "li",
     {},
     make("bdi", {}, called),
-    state !== "enrolled" && make("span", { className: "tag warning" }, state),
+    state !== "enrolled" && make("span", { className: "tag warning" }, STATES[state]),
+    queued &&
+      ["invited", "enrolled"].includes(state) &&
+      make("span", { className: "tag warning" }, "change not yet in force"),
     contested && make("span", { className: "tag warning" }, "a second device has tried this invite"),
-    make("p", { dir: "auto" }, [id, office, ...(teams ?? [])].filter(Boolean).join(" · ")),
+    make("p", { dir: "auto" }, [id, office, ...places].filter(Boolean).join(" · ")),
     make(
       "menu",
       {},
       state === "enrolled" && button("Write", write),
-      isRegistrar && state === "invited" && button("Invite", () => showInvite(id)),
-      isRegistrar && state !== "revoked" && button("Revoke", revoke),
-      isRegistrar &&
-        state === "revoked" &&
-        button("Reinstate", () => checkStaff().then(() => call("ReinstateStaff", { id }))),
+      isRegistrar && !address && !isOut && button("Invite", () => showInvite(id)),
+      isRegistrar && !isOut && button("Revoke", revoke),
+      isRegistrar && isOut && button("Reinstate", () => checkStaff().then(() => call("ReinstateStaff", { id }))),
       isRegistrar && button("Replace", replace),
     ),
   );

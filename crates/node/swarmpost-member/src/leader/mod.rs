@@ -248,13 +248,13 @@ impl Desk<'_> {
                 Ok(Verdict::Now(refused(op, Refusal::Busy { retry_after_ms: mirrors::RECOVERY_RETRY_MS })))
             }
             Op::Send(items) => self.judge_send(mailbox, items, self.held(mailbox).check_post(None, None)),
-            Op::PostIn { era, record, is_exact, items } => {
+            Op::PostIn { era, record, is_exact, books, items } => {
                 let (held, signer) = (self.held(mailbox), request.signer());
                 let right = self.check_era(*era).and_then(|()| match is_exact {
                     true => held.check_post(Some(*record), signer),
                     false => held.check_post_since(*record, signer),
                 });
-                self.judge_send(mailbox, items, right)
+                self.judge_send(mailbox, items, right.and_then(|()| self.check_books(books.as_deref())))
             }
             Op::PutIn(era, _) if let Err(lost) = self.check_era(*era) => {
                 Ok(Verdict::OnCommit(Reply::Declined(lost.into())))
@@ -269,6 +269,12 @@ impl Desk<'_> {
                 Ok(Verdict::Now(Reply::Declined(Refusal::Malformed)))
             }
         }
+    }
+
+    /// A post's author has read whom the books that it names have revoked. Any other may have revoked a member.
+    fn check_books(&self, known: Option<&[[u8; 4]]>) -> Result<(), RecordError> {
+        let is_known = |book| known.is_none_or(|known| known.contains(&swarmpost_map::book_print(book)));
+        if self.network.map.books().iter().all(is_known) { Ok(()) } else { Err(RecordError::Stale) }
     }
 
     fn check_era(&self, known: Era) -> Result<(), RecordError> {

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{MailboxId, PublicKey};
 use swarmpost_wire::held::Held;
+use swarmpost_wire::record::IS_BOOK;
 
 use super::Ledger;
 use crate::clock::ShardTime;
@@ -27,6 +28,12 @@ impl Ledger {
 
     pub fn leases(&self) -> impl Iterator<Item = (MailboxId, &Lease)> {
         self.mailboxes.awake().filter_map(|(_, mailbox)| Some((mailbox.id, mailbox.lease.as_deref()?)))
+    }
+
+    /// The mailboxes whose records are organisations' books.
+    pub fn books(&self) -> impl Iterator<Item = MailboxId> {
+        let is_book = |lease: &Lease| lease.held.record().is_some_and(|record| record.has_extra(IS_BOOK));
+        self.leases().filter(move |(_, lease)| is_book(lease)).map(|(mailbox, _)| mailbox)
     }
 
     /// A mailbox's record, which is blank if it has none.

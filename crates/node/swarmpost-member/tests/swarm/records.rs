@@ -87,7 +87,13 @@ impl Group {
         self.ask(
             fleet,
             &self.keys[1],
-            Op::PostIn { era: Default::default(), is_exact: true, record: self.held.id(), items },
+            Op::PostIn {
+                era: Default::default(),
+                is_exact: true,
+                books: None,
+                record: self.held.id(),
+                items,
+            },
         )
     }
 
@@ -161,11 +167,23 @@ fn a_post_needs_the_record_in_force_and_its_key_but_a_resend_needs_neither() {
         &mut fleet,
         LEADER,
         &old.keys[1],
-        Op::PostIn { era: Default::default(), is_exact: true, record: old.held.id(), items: texts(1..=2) },
+        Op::PostIn {
+            era: Default::default(),
+            is_exact: true,
+            books: None,
+            record: old.held.id(),
+            items: texts(1..=2),
+        },
     );
     assert_eq!(fleet.replies(late), [refused_after(1, Refusal::Stale)]);
     for op in [
-        Op::PostIn { era: Default::default(), is_exact: true, record: new.held.id(), items: vec![text(3)] },
+        Op::PostIn {
+            era: Default::default(),
+            is_exact: true,
+            books: None,
+            record: new.held.id(),
+            items: vec![text(3)],
+        },
         Op::Send(vec![text(3)]),
     ] {
         assert_eq!(old.ask(&mut fleet, &old.keys[1], op), refused_after(0, Refusal::NotOwner));
@@ -215,7 +233,13 @@ fn an_open_stream_gets_the_new_record_and_no_later_post() {
         &mut fleet,
         LEADER,
         &new.keys[1],
-        Op::PostIn { era: Default::default(), is_exact: true, record: new.held.id(), items: vec![text(2)] },
+        Op::PostIn {
+            era: Default::default(),
+            is_exact: true,
+            books: None,
+            record: new.held.id(),
+            items: vec![text(2)],
+        },
     );
     assert_eq!(old.learn(fleet.replies(told)), (vec![text(1)], new.held));
     let mut replies = fleet.replies(plain);

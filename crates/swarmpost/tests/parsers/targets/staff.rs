@@ -123,7 +123,8 @@ impl Target for Books {
 
     fn run(input: &[u8]) -> bool {
         const LIST_KEY: Secret = Secret([5; 32]);
-        static FIRST: LazyLock<Held> = LazyLock::new(|| REGISTRY.with(&Held::default(), &LIST_KEY, 0, &[]));
+        static FIRST: LazyLock<Held> =
+            LazyLock::new(|| REGISTRY.with(&Held::default(), &LIST_KEY, 0, &[], &Default::default()));
         let ((entries, is_whole), key) = (steps::<Entry>(input), BookKey::of(&FIRST, &LIST_KEY).unwrap());
         let slot = Slot { shelf: 3, index: 0, written: 1, data: input.to_vec().into() };
         assert!(
@@ -133,7 +134,7 @@ impl Target for Books {
         );
         let mut held = FIRST.clone();
         for entry in entries.iter().take(8) {
-            held = REGISTRY.with(&held, &LIST_KEY, 1, std::slice::from_ref(entry));
+            held = REGISTRY.with(&held, &LIST_KEY, 1, std::slice::from_ref(entry), &Default::default());
             let read = key.rows(&held, 0).entries.into_iter().find(|read| read.id == entry.id).unwrap();
             assert!(
                 read.ruling >= entry.ruling

@@ -154,7 +154,13 @@ impl Target {
     async fn store(&self, courier: &Courier, item: Item) -> Result<u32> {
         let (op, key) = match &self.posting {
             Some((known, key)) => (
-                Op::PostIn { era: Default::default(), is_exact: true, record: known.id, items: vec![item] },
+                Op::PostIn {
+                    era: Default::default(),
+                    is_exact: true,
+                    books: None,
+                    record: known.id,
+                    items: vec![item],
+                },
                 Some(key),
             ),
             None => (Op::Send(vec![item]), None),

@@ -87,17 +87,9 @@ fn a_reinstatement_that_waited_on_a_fast_device_undoes_no_later_revocation() {
 fn a_change_to_a_team_in_other_hands_fails_until_the_registrar_is_its_admin_again() {
     for (has_left, revokes) in [(false, false), (false, true), (true, false), (true, true)] {
         let (mut org, [amina, bosco]) = Org::of(303, 1);
-        let (team, [registrar, leader]) =
-            (org.key(amina, TEAM), [org.registrar, amina].map(|one| org.world.address(one)));
-        org.order(|tx| tx.add_admins(&team, &[leader]));
-        org.try_sync(amina);
-        // The registrar has yet to hear of this.
-        let oust = |tx: &Tx| match has_left {
-            true => tx.remove_members(&team, &[registrar]),
-            false => tx.remove_admins(&team, &[registrar]),
-        };
-        org.world.command(amina, oust).unwrap();
-        org.try_sync(amina);
+        let (team, registrar) = (org.key(amina, TEAM), org.world.address(org.registrar));
+        // As 0.6.0 allowed.
+        org.take_over(team, amina, has_left);
         org.sheet = org.sheet.replace("1,Bosco,Goma,water", if revokes { "" } else { "1,Bosco,Goma," });
         for _ in 0..2 {
             org.import();
@@ -105,9 +97,10 @@ fn a_change_to_a_team_in_other_hands_fails_until_the_registrar_is_its_admin_agai
             let failure = org.failures().pop().unwrap();
             assert!(failure.starts_with("removing Bosco (1) from water is not done"), "{failure}");
         }
-        let bring_back =
-            |tx: &Tx| tx.add_members(&team, &[registrar]).and_then(|()| tx.add_admins(&team, &[registrar]));
-        org.world.command(amina, bring_back).unwrap();
+        org.try_sync(amina);
+        if has_left {
+            org.world.command(amina, |tx| tx.add_members(&team, &[registrar])).unwrap();
+        }
         org.try_sync(amina);
         org.settle(&[]);
         assert_eq!(org.failures(), [""; 0]);

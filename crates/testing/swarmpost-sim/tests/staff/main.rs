@@ -10,12 +10,14 @@ mod in_force;
 mod left_open;
 mod losses;
 mod outsiders;
+mod posters;
 mod roll_calls;
 mod shut_out;
 mod silence;
 mod stories;
 mod undoing;
 mod versions;
+mod who_is_out;
 
 use std::time::Duration;
 

@@ -71,8 +71,7 @@ fn so_it_is_for_a_member_who_enrols_after_joining() {
 }
 
 #[test]
-#[should_panic(expected = "the revoked member reads")]
-fn open_n1847_no_post_of_an_outsider_reaches_the_revoked_in_a_large_group() {
+fn no_post_of_an_outsider_reaches_the_revoked_in_a_large_group() {
     let (mut org, [amina, zoe]) = Org::of(353, 1);
     let (outsider, key) = mixed(&mut org, zoe, amina);
     let crowd = Vec::from_iter((0..200).map(|seed| Identity::from_seed([seed; 32]).address()));

@@ -74,7 +74,12 @@ fn an_admin_whose_own_swarm_is_down_still_posts() {
             let (mut start, message) = (org.world.time(), Message { urgent, ..Message::text("go") });
             let row = org.world.command(zoe, |tx| tx.post(&key, message, None)).unwrap();
             org.world.set_online(zoe, true);
-            if has_no_news && !urgent {
+            if has_no_news && urgent {
+                org.world.run(Duration::from_secs(5));
+                assert!(matches!(org.state(zoe, row), State::Refused(_)), "{seed}");
+                org.world.command(zoe, |tx| tx.join_group(&key)).unwrap();
+                start = org.world.time();
+            } else if has_no_news {
                 org.world.run(PATIENCE);
                 assert!(matches!(org.state(zoe, row), State::Refused(_)), "{seed}");
                 map.swarms[&own].iter().for_each(|&node| org.world.start(node));

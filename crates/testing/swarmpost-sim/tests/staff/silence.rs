@@ -83,19 +83,23 @@ fn no_post_reaches_the_revoked_while_the_book_is_silent() {
 }
 
 #[test]
-fn a_call_for_help_goes_in_that_silence_and_takes_no_later_post_with_it() {
-    let mut case = Case::new(330);
+fn a_call_for_help_is_offered_to_its_author_in_that_silence_and_takes_no_later_post_with_it() {
+    let mut case @ Case { zoe, key, .. } = Case::new(330);
     case.silence();
-    let [help, later] = [case.queue("help", true), case.queue("later", false)];
-    assert!(case.is_saved_after(help, 5));
-    assert!(!case.is_saved_after(later, 60));
-    let again = case.queue("help again", true);
-    assert!(case.is_saved_after(again, 5));
+    for text in ["help", "help again"] {
+        let help = case.queue(text, true);
+        assert!(!case.is_saved_after(help, 5));
+        let all = case.org.world.look(zoe, |tx| tx.conversations());
+        assert_eq!(Vec::from_iter(all.into_iter().filter_map(|one| one.group?.urgent_waits)), [help]);
+        case.org.world.command(zoe, |tx| tx.join_group(&key)).unwrap();
+        let later = case.queue("later", false);
+        assert!(case.is_saved_after(help, 5));
+        assert!(!case.is_saved_after(later, 60));
+    }
 }
 
 #[test]
-#[should_panic(expected = "the revoked member reads")]
-fn open_n1847_no_urgent_post_reaches_the_revoked_while_the_book_is_silent() {
+fn no_urgent_post_reaches_the_revoked_while_the_book_is_silent() {
     let mut case = Case::new(328);
     let revoked = case.org.shut_out(case.amina, true);
     case.silence();

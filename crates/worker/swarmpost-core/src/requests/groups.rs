@@ -18,9 +18,9 @@ pub enum GroupChange {
     Add(Vec<String>),
     /// Removes members, and changes the keys.
     Remove(Vec<String>),
-    /// Makes members admins.
+    /// Makes members admins. In a team or an all-staff list, which can have no other admin, it makes them posters.
     Promote(Vec<String>),
-    /// Makes admins ordinary members.
+    /// Undoes that.
     Demote(Vec<String>),
     /// Gives it another name, for all its members.
     Rename(String),
@@ -36,15 +36,22 @@ pub enum GroupChange {
     Confirm,
     /// Gives them up.
     Cancel,
+    /// See [`Tx::add_posters`].
+    AddPosters(Vec<String>),
+    /// See [`Tx::remove_posters`].
+    RemovePosters(Vec<String>),
 }
 
 impl GroupChange {
     /// Whom it names, if it is a change that only an admin can ask for.
     fn people(&self) -> Option<&[String]> {
         match self {
-            Self::Add(people) | Self::Remove(people) | Self::Promote(people) | Self::Demote(people) => {
-                Some(people)
-            }
+            Self::Add(people)
+            | Self::Remove(people)
+            | Self::Promote(people)
+            | Self::Demote(people)
+            | Self::AddPosters(people)
+            | Self::RemovePosters(people) => Some(people),
             Self::Rename(_) => Some(&[]),
             _ => None,
         }
@@ -81,6 +88,8 @@ pub enum Goal {
     Members(Vec<Address>, bool),
     /// These are all admins, or none is.
     Admins(Vec<Address>, bool),
+    /// These are all posters, or none is.
+    Posters(Vec<Address>, bool),
     /// It has this name.
     Named(String),
     /// The worker is in it.
@@ -114,10 +123,12 @@ pub struct GroupWork {
 }
 
 queries!(
-    /// A group's members, each with whether they are an admin.
-    fn GroupMembers(tx: &Tx, key: PublicKey) -> Result<Vec<(Person, bool)>> {
-        let (members, admins) = (tx.members(&key, GROUP_MEMBERS_MAX)?, tx.admins(&key)?);
-        members.into_iter().map(|member| Ok((Person::of(tx, member)?, admins.contains(&member)))).collect()
+    /// A group's members, each with whether they are an admin, and whether a poster.
+    fn GroupMembers(tx: &Tx, key: PublicKey) -> Result<Vec<(Person, bool, bool)>> {
+        let (members, admins, posters) =
+            (tx.members(&key, GROUP_MEMBERS_MAX)?, tx.admins(&key)?, tx.posters(&key)?);
+        let describe = |one| Ok((Person::of(tx, one)?, admins.contains(&one), posters.contains(&one)));
+        members.into_iter().map(describe).collect()
     }
 
     /// A group's last `limit` events, oldest first.
@@ -126,9 +137,9 @@ queries!(
         tx.group_events(&key, limit)
     }
 
-    /// Whether the worker is an admin of a group, by the record that this device has.
-    fn IsGroupAdmin(tx: &Tx, key: PublicKey) -> Result<bool> {
-        Ok(tx.admins(&key)?.contains(&tx.identity().address()))
+    /// Whether the worker is an admin or a poster of a group, by the record that this device has.
+    fn SpeaksForGroup(tx: &Tx, key: PublicKey) -> Result<bool> {
+        tx.speaks_for(&key, &tx.identity().address())
     }
 
     /// What this device has yet to do for a group.
@@ -185,6 +196,10 @@ queries!(
         Ok(match goal {
             Goal::Members(people, wanted) => agrees(tx.members(&key, GROUP_MEMBERS_MAX)?, &people, wanted),
             Goal::Admins(people, wanted) => agrees(tx.admins(&key)?, &people, wanted),
+            Goal::Posters(people, wanted) => {
+                let posters = tx.posters(&key)?;
+                is_active.then(|| people.iter().all(|person| posters.contains(person) == wanted))
+            }
             Goal::Named(name) => {
                 Some(tx.look_up(&name).is_ok_and(|named| named == key)).filter(|_| is_active)
             }
@@ -203,7 +218,7 @@ queries!(
 );
 
 commands!(
-    /// Makes a group with the worker as its admin. If it is to `announce`, only admins post.
+    /// Makes a group with the worker as its admin. If it is to `announce`, only admins and posters post.
     fn CreateGroup(tx: &Tx, name: String, people: Vec<String>, announce: bool) -> Result<QueuedChange> {
         let key = if announce { tx.create_announcement_group(&name) } else { tx.create_group(&name) }?;
         let mut members = tx.resolve_people(&people)?;
@@ -269,16 +284,32 @@ fn queue(tx: &Tx, key: &PublicKey, change: GroupChange) -> Result<Option<Goal>> 
     let with = |people: Vec<String>, work: &dyn Fn(&[Address]) -> Result<()>| {
         tx.resolve_people(&people).and_then(|people| work(&people).map(|()| people))
     };
+    let (registrar, admins) = (tx.registrar_of(key)?, tx.admins(key).unwrap_or_default());
+    let role = |people: Vec<Address>, is_given: bool| {
+        let is_admins = |one| registrar.is_none_or(|it| it == one) || !is_given && admins.contains(&one);
+        if people.iter().copied().all(is_admins) {
+            Goal::Admins(people, is_given)
+        } else {
+            Goal::Posters(people, is_given)
+        }
+    };
     Ok(Some(match change {
+        GroupChange::AddPosters(people) => {
+            Goal::Posters(with(people, &|all| tx.add_posters(key, all))?, true)
+        }
+        GroupChange::RemovePosters(people) => {
+            let people = tx.resolve_with_old_keys(&people, &tx.posters(key)?)?;
+            tx.remove_posters(key, &people).map(|()| Goal::Posters(people, false))?
+        }
         GroupChange::Add(people) => Goal::Members(with(people, &|all| tx.add_members(key, all))?, true),
         GroupChange::Remove(people) => {
             let people = tx.resolve_with_old_keys(&people, &tx.members(key, GROUP_MEMBERS_MAX)?)?;
             tx.remove_members(key, &people).map(|()| Goal::Members(people, false))?
         }
-        GroupChange::Promote(people) => Goal::Admins(with(people, &|all| tx.add_admins(key, all))?, true),
+        GroupChange::Promote(people) => role(with(people, &|all| tx.add_admins(key, all))?, true),
         GroupChange::Demote(people) => {
             let people = tx.resolve_with_old_keys(&people, &tx.admins(key)?)?;
-            tx.remove_admins(key, &people).map(|()| Goal::Admins(people, false))?
+            tx.remove_admins(key, &people).map(|()| role(people, false))?
         }
         GroupChange::Rename(name) => tx.rename_group(key, &name).map(|()| Goal::Named(name))?,
         GroupChange::Join => {

@@ -1,10 +1,10 @@
 //! Nobody tells a private group that a member has been revoked. So a post to one waits for news that was asked for after
-//! it was written: the staff's book, or the group itself if its record is too old to show that somebody has left.
+//! it was written: the network's books, or the group itself if its record is too old to show that somebody has left.
 //! Those reads name no worker, so they do not put the post off as a read of their mailbox would.
 //!
-//! Silence lets only an urgent post go, since that may be a call for help.
+//! Silence lets no post go unless its author chooses. An urgent post is called refused sooner, so that they can.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use swarmpost_base::{MailboxId, Moment, WallTime};
@@ -42,6 +42,8 @@ pub(super) struct Briefing {
     waiting: BTreeMap<MailboxId, Wait>,
     /// Those whose posts may go: since when, and up to which place.
     briefed: BTreeMap<MailboxId, (Clocks, i64)>,
+    /// The books that the map named for all that.
+    books: BTreeSet<MailboxId>,
 }
 
 impl Briefing {
@@ -49,6 +51,7 @@ impl Briefing {
     pub(super) fn clears(&mut self, tx: &Tx, now: Moment, mailbox: MailboxId) -> Result<Option<i64>> {
         let now = (now, tx.wall());
         let Some(first) = first_in_need(tx, &mailbox)? else { return Ok(Some(i64::MAX)) };
+        self.follow_books(tx)?;
         self.briefed.retain(|_, (at, _)| between(*at, now) <= FRESH_FOR);
         let through = self.briefed.get(&mailbox).map(|(_, place)| *place).filter(|place| first <= *place);
         if through.is_none() {
@@ -69,6 +72,7 @@ impl Briefing {
         if self.waiting.is_empty() {
             return Ok(Vec::new());
         }
+        self.follow_books(tx)?;
         let rtt = network.report(Duty::Send).map_or(Duration::ZERO, |link| link.rtt);
         let late_after = (LATE_AFTER + ROUND_TRIPS * rtt).min(PATIENCE);
         let (groups, clocks, mut ended) = (tx.groups(), (now, tx.wall()), Vec::new());
@@ -98,10 +102,11 @@ impl Briefing {
                 || with_notes.is_some_and(|mailbox| reader.is_unread(&mailbox));
             let through = match is_coming {
                 false => Some(written),
-                true if is_late => tx.outgoing().last_place(group, true)?,
+                true if is_late => groups.last_to_go_without_news(&group.0)?,
                 true => None,
             };
-            let patience = if groups.is_news_late(&group.0)? { late_after } else { PATIENCE };
+            let is_urgent = tx.outgoing().last_place(group, true)?.is_some();
+            let patience = if is_urgent || groups.is_news_late(&group.0)? { late_after } else { PATIENCE };
             if is_late || !is_coming {
                 groups.set_news_late(&group.0, is_coming)?;
             }
@@ -118,6 +123,17 @@ impl Briefing {
         }
         self.waiting.retain(|group, _| !ended.contains(group));
         Ok(ended)
+    }
+
+    /// A post says that its author has read every book in the map, so another book has the news asked for again.
+    fn follow_books(&mut self, tx: &Tx) -> Result<()> {
+        let books = tx.groups().named_books()?;
+        if books != self.books {
+            self.briefed.clear();
+            self.waiting.values_mut().for_each(|wait| wait.asked = None);
+            self.books = books;
+        }
+        Ok(())
     }
 
     pub(super) fn timers(&self) -> impl Iterator<Item = Moment> {

@@ -42,12 +42,16 @@ impl Tracker {
 
     /// The next request. Until it is answered, this returns the same one.
     pub fn ask(&mut self, cx: &mut Context<impl CryptoRng>) -> Option<Ask> {
-        if !self.is_due(cx.now) {
+        let needs_key = cx.has_posts && self.draws_key();
+        if !self.is_due(cx.now) && !needs_key {
             return None;
         }
         let is_sure = !self.is_in_doubt() && self.trouble.is_none();
         if self.upload.is_none() && is_sure && self.is_changing() {
             self.plan_change(cx);
+        }
+        if self.upload.is_none() && is_sure && needs_key {
+            self.plan_key_note(cx);
         }
         if self.upload.is_none() && is_sure && self.is_time_to_renew(cx.now) {
             self.renewed_at = cx.now;
@@ -220,7 +224,7 @@ impl Tracker {
             oldest: self.oldest,
             known: cx.archive.lost.ids().collect(),
             keys: cx.keys,
-            books: cx.books.clone(),
+            registrar: self.entry.charter.registrar(),
             overruled: None,
         };
         let Some(changed) = group.change_by(&plan, &cx.archive.intents, cx.random) else {

@@ -1,37 +1,55 @@
 //! What a tracker does while somebody who is out has the key of posts.
 
-use super::{Chore, Context, Effect, Tracker, Upload};
+use rand::CryptoRng;
+
+use super::{Chore, Context, Tracker, Upload};
 use crate::Group;
 
 impl Tracker {
-    /// Has a member who has signed devices out, or enrolled, say so on the record. After a loss that would stand in the way
+    /// Has a member who has signed devices out say so on the record. After a loss that would stand in the way
     /// of records which others have yet to put back, and posts wait for the admins anyway.
-    pub(super) fn plan_note<R>(&mut self, cx: &mut Context<R>, group: &Group) {
+    pub(super) fn plan_sign_out_note<R>(&mut self, cx: &mut Context<R>, group: &Group) {
         if !self.can_get_keys() || cx.hides_sign_out || self.upload.is_some() || !self.is_sound() {
             return;
         }
-        let moved_to = group.own_unfollowed_move(cx.me, cx.keys).map(|(_, key)| key);
-        cx.effects.extend(moved_to.and_then(|key| group.note_to_post(Some(key))).map(Effect::PostNote));
-        if let Some(next) = group.with_sign_out(cx.me, cx.keys).or_else(|| group.with_book(cx.own_book?)) {
+        if let Some(next) = group.with_sign_out(cx.me, cx.keys) {
             self.attempt(cx.archive, group, next, &group.read_key(), Vec::new());
         }
     }
 
-    /// Whether that note is on its way. An ordinary member who stays makes no other record.
+    /// Whether the worker must draw a key before they post, and may. After a loss they may not, for the same reason.
+    pub fn draws_key(&self) -> bool {
+        self.can_get_keys()
+            && self.is_sound()
+            && self.view.as_ref().is_some_and(|view| view.chore == Some(Chore::DrawKey))
+    }
+
+    pub(super) fn plan_key_note(&mut self, cx: &mut Context<impl CryptoRng>) {
+        let Some(group) = self.group(cx.archive, cx.me) else { return self.doubt() };
+        match group.with_new_key(cx.me, cx.random) {
+            Some(next) => self.attempt(cx.archive, &group, next, &group.read_key(), Vec::new()),
+            None => self.view.iter_mut().for_each(|view| view.chore = Some(Chore::Rekey)),
+        }
+    }
+
+    /// Whether a sign-out note is on its way. An ordinary member who stays adds no other but a key note.
     pub fn is_noting_sign_out(&self) -> bool {
         self.can_get_keys()
+            && !self.draws_key()
             && self.view.as_ref().is_some_and(|view| !view.is_admin)
             && self.upload.as_ref().is_some_and(Upload::is_attempt)
     }
 
     /// Lets a member post in spite of what holds them now. Anything later holds them again.
     pub fn waive_exposures<R>(&mut self, cx: &mut Context<R>) {
-        if self.awaits_new_key()
-            && let Some((group, view)) = self.group(cx.archive, cx.me).zip(self.view.as_mut())
-        {
-            *cx.waived = group.exposures(cx.me, cx.keys, cx.revoked, cx.posted);
-            view.chore = Some(Chore::RekeyWaived);
+        let Some(group) = self.group(cx.archive, cx.me).filter(|_| self.awaits_new_key()) else { return };
+        *cx.waived = group.exposures(cx.me, cx.keys, cx.revoked, cx.posted);
+        if self.is_sound() && group.can_draw_key() {
+            // Leavers can be shut out at once.
+            *cx.waived = &*cx.waived - &group.leavers_exposures();
         }
+        let chore = judge_exposure(cx, &group);
+        self.view.iter_mut().for_each(|view| view.chore = chore);
     }
 
     /// Has an admin make no record unasked until this one is next opened. It would take a sign-out note away, and leave
@@ -47,5 +65,10 @@ impl Tracker {
 pub(super) fn judge_exposure<R>(cx: &mut Context<R>, group: &Group) -> Option<Chore> {
     let exposures = group.exposures(cx.me, cx.keys, cx.revoked, cx.posted);
     cx.waived.retain(|waived| exposures.contains(waived) && !group.is_admin());
-    (!exposures.is_empty()).then_some(if exposures == *cx.waived { Chore::RekeyWaived } else { Chore::Rekey })
+    let open = &exposures - &*cx.waived;
+    (!exposures.is_empty()).then(|| match open.is_empty() {
+        true => Chore::RekeyWaived,
+        false if group.can_draw_key() && open.is_subset(&group.leavers_exposures()) => Chore::DrawKey,
+        false => Chore::Rekey,
+    })
 }

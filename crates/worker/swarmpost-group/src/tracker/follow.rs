@@ -11,9 +11,7 @@ use super::exposed::judge_exposure;
 use super::{Archive, Chore, Context, Effect, Parting, Phase, Standing, Tracker, Trouble, View};
 use crate::bridge::may_follow;
 use crate::tree::open_leaf;
-use crate::{
-    BOOKS_MAX, Cause, EventKind, Group, Intent, Question, Rejection, Secret, Shut, Wish, shelves_for,
-};
+use crate::{Cause, EventKind, Group, Intent, Question, Rejection, Secret, Shut, Wish, shelves_for};
 
 impl Tracker {
     /// Takes the whole answer to `known`. `doubts` is that of an [`super::Ask::Get`], and absent for a fetch.
@@ -154,20 +152,14 @@ impl Tracker {
             self.fetch.whole = Some(group.shelves());
             return;
         }
-        let named = group.books();
-        *cx.books = cx.books.iter().chain(named.difference(cx.books)).take(BOOKS_MAX).copied().collect();
-        for book in group.noted_books() {
-            cx.books.extend((cx.books.len() < BOOKS_MAX).then_some(book));
-        }
         let exposure = judge_exposure(cx, &group);
         let chore = match self.gather_lost(cx, &group) {
             true if group.is_admin() => Some(Chore::Merge),
             _ if exposure.is_some() => exposure,
             _ if group.has_outdated_leaves(cx.keys) => Some(Chore::Rekey),
             // Word of a leave may wait in the admin's mailbox.
-            _ if group.is_admin() && !group.takes_notes() => Some(Chore::Rekey),
-            _ => (group.is_admin() && (group.needs_record() || !cx.books.is_subset(&named)))
-                .then_some(Chore::Renew),
+            _ if group.is_admin() && group.predates_notes() => Some(Chore::Rekey),
+            _ => (group.is_admin() && group.needs_record()).then_some(Chore::Renew),
         };
         if group.is_admin() {
             let new = group.notes.iter().filter(|note| note.step.number > cx.archive.held.id().number);
@@ -208,6 +200,7 @@ impl Tracker {
         self.founding = None;
         self.offers.retain(|membership| membership.joined > id.number);
         self.entry.name.clone_from(&group.state.name);
+        self.terms.clone_from(&group.terms);
         self.entry.merge(&crate::Entry { memberships: [group.membership].into(), ..self.entry.clone() });
         self.take_membership(cx, &group);
         // A leaver is shown nothing, unless they prove to stay.
@@ -220,7 +213,7 @@ impl Tracker {
         self.review_questions(cx, Some(&group));
         self.vouch(cx, &group);
         self.plan_leave_note(cx, &group);
-        self.plan_note(cx, &group);
+        self.plan_sign_out_note(cx, &group);
         // An admin cannot change a tree that the swarm has lost part of.
         if group.is_admin() && missing != Shelves::default() && self.is_changing() {
             (self.trouble, self.fetch.whole) = (Some(Trouble::Lost), Some(group.shelves()));

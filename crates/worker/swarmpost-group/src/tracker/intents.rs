@@ -117,7 +117,7 @@ impl Tracker {
         queued_at.retain(|id, _| intents.iter().any(|intent| intent.id == *id));
         let is_old_grant = |intent: &Intent| {
             let age = queued_at.get(&intent.id).map_or(0, |then| cx.now.0.saturating_sub(then.0));
-            matches!(intent.wish, Wish::Add(_) | Wish::Promote(_) | Wish::Rename(_))
+            matches!(intent.wish, Wish::Add(_) | Wish::Promote(_) | Wish::AddPosters(_) | Wish::Rename(_))
                 && Duration::from_millis(age) > GRANT_AGE_MAX
         };
         let doubted = intents.iter().filter_map(|intent| match cx.inherited.contains(&intent.id) {

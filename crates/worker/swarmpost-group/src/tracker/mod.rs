@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
-use swarmpost_base::{MailboxId, SigningKey, WallTime};
+use swarmpost_base::{SigningKey, WallTime};
 use swarmpost_envelope::{Address, DeviceKeys};
 use swarmpost_wire::held::Held;
 use swarmpost_wire::keeping::Receipt;
@@ -37,7 +37,7 @@ pub use vouch::Word;
 use crate::tree::{Start, start_of};
 use crate::{
     Charter, Entry, Exposure, Group, Intent, IntentId, Lost, MembershipId, Outcome, Question, Rejection,
-    Revoked, Secret, State, Step, Wish,
+    Revoked, Secret, State, Step, Terms, Wish,
 };
 
 /// How often a device renews a record's lease, and repeats an invitation or a leave that has had no effect.
@@ -98,6 +98,8 @@ enum Chore {
     Rekey,
     /// The same, for a member who has chosen to post regardless.
     RekeyWaived,
+    /// Only leavers have the key, so an ordinary member draws another before they post.
+    DrawKey,
 }
 
 impl View {
@@ -120,6 +122,8 @@ impl View {
 /// The small part of what a device keeps for a group.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Tracker {
+    /// Those of the last record that was opened.
+    pub terms: Terms,
     /// What the worker's list must hold.
     pub entry: Entry,
     phase: Phase,
@@ -232,9 +236,9 @@ impl Archive {
         self.intents.iter().map(|intent| &intent.wish)
     }
 
-    /// Whether the record is an earlier release's, on which nobody can note a leave or a sign-out.
-    pub fn takes_no_notes(&self) -> bool {
-        !crate::leave_note::takes_notes(&self.held)
+    /// Whether it is a record on which earlier releases could note no leave or sign-out, so that they posted word of those.
+    pub fn predates_notes(&self) -> bool {
+        crate::notes::predates_notes(&self.held)
     }
 
     /// The names of the intents that wait.
@@ -258,12 +262,10 @@ pub struct Context<'a, R> {
     pub keys: &'a crate::LatestKeys,
     /// Whom the worker's organisation has revoked.
     pub revoked: &'a dyn Revoked,
-    /// What members have posted in place of notes.
+    /// What members on 0.6.0 have posted in place of notes.
     pub posted: &'a crate::PostedNotes,
     /// What the worker has chosen to post in spite of.
     pub waived: &'a mut BTreeSet<Exposure>,
-    /// The members' books, as far as the device knows them. An admin has the record name them all.
-    pub books: &'a mut crate::Books,
     /// The rest of its state.
     pub archive: &'a mut Archive,
     /// Those of its last upload.
@@ -274,8 +276,8 @@ pub struct Context<'a, R> {
     pub now: WallTime,
     /// Whether the group is not to be told of the worker's sign-out.
     pub hides_sign_out: bool,
-    /// The book of the worker's organisation, if the group is to be told of it.
-    pub own_book: Option<MailboxId>,
+    /// Whether posts of the worker's wait for the group.
+    pub has_posts: bool,
     /// Whether the worker has had other devices, or may have.
     pub has_other_devices: bool,
     /// The intents that were waiting when the device's store was last copied.
@@ -303,8 +305,6 @@ pub enum Effect {
     CheckLeaver(Address),
     /// Read the lock of a member whose sign-out note is news. Nothing is posted meanwhile.
     CheckSignOut(Address),
-    /// Post this to the group, unless that was done lately.
-    PostNote(crate::PostedNote),
     /// Give another admin the worker's word that the record lacks nothing which they know of, in this era.
     Vouch(Address, Era),
     /// Show a change that is in force.
@@ -336,6 +336,7 @@ impl Tracker {
         let name = name[..name.floor_char_boundary(crate::NAME_BYTES_MAX)].to_owned();
         Self {
             entry: Entry { charter, name, memberships: BTreeSet::new(), left: BTreeSet::new() },
+            terms: Terms::default(),
             phase: Phase::new(standing),
             view: None,
             keys: Vec::new(),
@@ -498,13 +499,16 @@ impl Tracker {
     pub fn posting(&self) -> Option<&View> {
         let may_leak = self.queue.is_removing || !self.readmitted.is_empty() || self.awaits_admins();
         self.reading().filter(|view| {
-            !self.is_in_doubt() && !may_leak && !matches!(view.chore, Some(Chore::Merge | Chore::Rekey))
+            !self.is_in_doubt()
+                && !may_leak
+                && !matches!(view.chore, Some(Chore::Merge | Chore::Rekey | Chore::DrawKey))
         })
     }
 
     /// Whether posts wait for an admin to change a key that somebody has who is out.
     pub fn awaits_new_key(&self) -> bool {
-        self.view.as_ref().is_some_and(|view| !view.is_admin && view.chore == Some(Chore::Rekey))
+        let is_owed = |chore| chore == Chore::Rekey || chore == Chore::DrawKey && !self.draws_key();
+        self.view.as_ref().is_some_and(|view| !view.is_admin && view.chore.is_some_and(is_owed))
     }
 
     /// Whether posts wait for an admin, for any reason.

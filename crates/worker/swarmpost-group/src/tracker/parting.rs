@@ -8,10 +8,10 @@ use swarmpost_base::WallTime;
 use swarmpost_wire::held::Held;
 use swarmpost_wire::record::{RecordId, Shelves};
 
-use super::{Context, Effect, Phase, Standing, Tracker, Upload, Uploaded};
+use super::{Context, Phase, Standing, Tracker, Upload, Uploaded};
 use crate::{EventKind, Group, Secret};
 
-/// A bare leave note holds up every poster and wakes every reader. An admin who is online makes it needless by then.
+/// In a large group, a leave note holds up every poster and wakes every reader. An admin who is online makes it needless by then.
 const ADMINS_TIME: Duration = Duration::from_secs(10);
 
 /// The record by which the worker left, with the key that signs its upload, if the device still had that.
@@ -46,14 +46,13 @@ impl Tracker {
         }
     }
 
-    /// Has a leaver change the key themselves, if the record lets them. After a loss that would stand in the way of
+    /// Has a leaver say so on the record, if the record lets them. After a loss that would stand in the way of
     /// records which others have yet to put back.
-    pub(super) fn plan_leave_note(&mut self, cx: &mut Context<impl CryptoRng>, group: &Group) {
+    pub(super) fn plan_leave_note<R>(&mut self, cx: &mut Context<R>, group: &Group) {
         if self.standing() != Standing::Left || self.upload.is_some() || !self.is_sound() {
             return;
         }
-        cx.effects.extend(group.note_to_post(None).map(Effect::PostNote));
-        if let Some(next) = group.left_by(cx.me, cx.random) {
+        if let Some(next) = group.left_by(cx.me) {
             if self.is_within_admins_time(cx.now) {
                 return self.doubt();
             }

@@ -77,6 +77,11 @@ impl Tracker {
         }
     }
 
+    /// The one that they had in the last record that was opened.
+    pub fn membership(&self) -> Option<MembershipId> {
+        self.view.as_ref().map(|view| view.membership)
+    }
+
     /// Accepts an invitation that was not taken up at once.
     pub fn join(&mut self) {
         if let Phase::Invited = self.phase {

@@ -59,6 +59,7 @@ impl ReleasedTracker {
         let is_untried = self.standing == Standing::Removed && !self.offers.is_empty();
         let (doubts, answered, whole) = self.fetch;
         Tracker {
+            terms: crate::Terms::default(),
             entry: self.entry,
             phase: Phase::with(self.standing, self.is_leave_new, self.told, through),
             view,

@@ -64,7 +64,7 @@ impl Groups<'_> {
         Ok(self.turns(key)?.into_iter().rfind(|(_, first)| *first <= number).map(|(record, _)| record))
     }
 
-    /// Whether somebody who is no admin now was one when post `number` was stored, and has only been demoted since.
+    /// Whether somebody was an admin or a poster when post `number` was stored, and has only lost that place since.
     pub(crate) fn was_demoted_after(self, key: &PublicKey, person: &Address, number: u64) -> Result<bool> {
         let Some((record, kept)) = self.record_at(key, number)?.zip(self.get(key)?) else { return Ok(false) };
         let Some(group) = kept.tracker.group(&self.archive(key)?, &self.0.keys()?) else { return Ok(false) };
@@ -72,7 +72,7 @@ impl Groups<'_> {
             group.steps().into_iter().filter(|step| step.number > record).flat_map(|step| step.events);
         let theirs =
             Vec::from_iter(later.filter(|event| event.people.contains(person)).map(|event| event.kind));
-        Ok(theirs.first() == Some(&EventKind::Demoted)
+        Ok(matches!(theirs.first(), Some(EventKind::Demoted | EventKind::PosterRemoved))
             && !theirs.iter().any(|kind| matches!(kind, EventKind::Removed | EventKind::Left)))
     }
 

@@ -40,7 +40,7 @@ impl Tx<'_> {
         self.found_group(name, false)
     }
 
-    /// The same, for a group in which only admins may post.
+    /// The same, for a group in which only admins and [posters](Tx::add_posters) may post.
     pub fn create_announcement_group(&self, name: &str) -> Result<PublicKey> {
         self.found_group(name, true)
     }
@@ -81,12 +81,16 @@ impl Tx<'_> {
             return Err(InputError::AdminStays.into());
         }
         self.staff().check_may_go(key, people)?;
+        self.check_registrar_stays(key, people)?;
         all_in(&members.iter().copied().chain(self.members(key, GROUP_MEMBERS_MAX)?).collect(), people)?;
         self.queue_end(kept, &members, people, Wish::Remove)
     }
 
-    /// Makes members admins.
+    /// Makes members admins. A team or an all-staff list can have none but its registrar, so there it is [`Tx::add_posters`].
     pub fn add_admins(&self, key: &PublicKey, people: &[Address]) -> Result<()> {
+        if self.registrar_of(key)?.is_some_and(|registrar| people != [registrar]) {
+            return self.add_posters(key, people);
+        }
         let (kept, members) = (self.administered(key)?, self.members_to_be(key)?);
         if BTreeSet::from_iter(self.admins_to_be(key)?.iter().chain(people)).len() > ADMINS_MAX {
             return Err(InputError::Rejected(Rejection::TooManyAdmins).into());
@@ -94,11 +98,14 @@ impl Tx<'_> {
         all_in(&members, people).and_then(|()| self.queue_change(kept, Wish::Promote(people.to_vec())))
     }
 
-    /// Makes admins ordinary members. This worker may be one of them.
+    /// Undoes that. This worker may be one of them.
     pub fn remove_admins(&self, key: &PublicKey, people: &[Address]) -> Result<()> {
         let (kept, admins) = (self.administered(key)?, self.admins_to_be(key)?);
+        self.check_registrar_stays(key, people)?;
         let present = self.admins(key)?;
-        if !people.iter().all(|person| admins.contains(person) || present.contains(person)) {
+        if self.registrar_of(key)?.is_some() && !people.iter().any(|person| present.contains(person)) {
+            self.remove_posters(key, people)
+        } else if !people.iter().all(|person| admins.contains(person) || present.contains(person)) {
             Err(InputError::NotAnAdmin.into())
         } else if admins.iter().all(|admin| people.contains(admin)) {
             Err(InputError::Rejected(Rejection::LastAdmin).into())
@@ -192,6 +199,7 @@ impl Tx<'_> {
     /// and one who proves to be so later stays, and is asked.
     pub fn leave_group(&self, key: &PublicKey) -> Result<()> {
         self.staff().check_may_go(key, &[self.identity().address()])?;
+        self.check_registrar_stays(key, &[self.identity().address()])?;
         let is_active = self.active_group(key).is_ok();
         match is_active && self.leaving(key)? == Leaving::Closes && self.members_to_be(key)?.len() > 1 {
             true => Err(InputError::WouldClose.into()),
@@ -202,6 +210,7 @@ impl Tx<'_> {
     /// Leaves a group, and closes it for everyone if it then has no admin.
     pub fn close_group(&self, key: &PublicKey) -> Result<()> {
         self.staff().check_may_go(key, &[self.identity().address()])?;
+        self.check_registrar_stays(key, &[self.identity().address()])?;
         self.begin_leaving(key, true)
     }
 
@@ -232,6 +241,10 @@ impl Tx<'_> {
     pub fn move_posts(&self, from: &PublicKey, to: &PublicKey) -> Result<Vec<Row>> {
         self.group(from)?.ok_or(InputError::NotAGroup)?;
         self.check_may_post(to)?;
+        // The list has the timers that both groups' posts must get.
+        if self.groups().awaits_list()? {
+            return Err(InputError::KeysLost.into());
+        }
         // Nothing would undo a thief's timer once it had moved.
         self.timers().undo_forged()?;
         let move_one = |row| {
@@ -351,10 +364,22 @@ impl Tx<'_> {
         };
         let (admins, is_active) = (self.admins(key)?, group.membership == Membership::Active);
         let may_post = self.check_may_post(key).is_ok();
+        let awaits_admins = match kept.as_ref().filter(|kept| kept.tracker.is_in()) {
+            Some(kept) => {
+                kept.tracker.waits_for_admin()
+                    || self.groups().unproved_route(kept)?.is_some()
+                    || self.groups().awaits_sign_outs(key)? && !self.groups().is_checking_locks(key)?
+                    || self.groups().awaits_news(key)?
+            }
+            None => false,
+        };
         Ok(GroupSummary {
             admin: self.address_text(admins.first().unwrap_or(&group.admin))?,
             admins: texts(&admins)?,
             you_are_admin: is_active && admins.contains(&self.identity().address()),
+            posters: texts(&self.posters(key)?)?,
+            is_registrars: self.registrar_of(key)?.is_some(),
+            may_call_roll: self.may_call_roll(key)?,
             announce: state.is_some_and(|state| state.announce),
             may_post,
             state: group.membership,
@@ -364,10 +389,8 @@ impl Tx<'_> {
             questions: self.questions(key)?,
             leaving: self.leaving(key)?,
             asks_your_word: kept.as_ref().map_or(Ok(false), |kept| self.groups().awaits_own_word(kept))?,
-            awaits_admins: match kept.as_ref().filter(|kept| kept.tracker.is_in()) {
-                Some(kept) => kept.tracker.waits_for_admin() || self.groups().unproved_route(kept)?.is_some(),
-                None => false,
-            },
+            awaits_admins,
+            urgent_waits: if awaits_admins { self.groups().last_urgent(key)? } else { None },
             leave_waits: match kept.as_ref().map(|kept| &kept.tracker) {
                 Some(tracker) if !matches!(tracker.standing(), Standing::Leaving | Standing::Left) => false,
                 _ => group.membership == Membership::Left && self.unfinished_changes(key)? != [0; 3],
@@ -383,7 +406,7 @@ impl Tx<'_> {
     pub(crate) fn check_may_post(&self, key: &PublicKey) -> Result<()> {
         self.active_group(key)?;
         let view = self.groups().get(key)?.and_then(|kept| kept.tracker.view);
-        if view.is_some_and(|view| view.state.announce && !view.is_admin) {
+        if view.is_some_and(|view| view.state.announce && !view.may_post()) {
             Err(InputError::OnlyAdminsPost.into())
         } else {
             Ok(())
@@ -487,7 +510,7 @@ impl Tx<'_> {
             for wish in self.groups().archive(key)?.wishes() {
                 match wish {
                     Wish::Promote(people) => admins.extend(people),
-                    Wish::Add(_) | Wish::Rename(_) => {}
+                    Wish::Add(_) | Wish::AddPosters(_) | Wish::RemovePosters(_) => {}
                     _ => wish.people().iter().for_each(|person| _ = admins.remove(person)),
                 }
             }
@@ -496,7 +519,7 @@ impl Tx<'_> {
     }
 
     /// Queues `wish` for those of `people` who would stay otherwise. For the others it waits already.
-    fn queue_end(
+    pub(super) fn queue_end(
         &self,
         kept: Kept,
         staying: &BTreeSet<Address>,
@@ -515,7 +538,7 @@ impl Tx<'_> {
     }
 }
 
-fn all_in(members: &BTreeSet<Address>, people: &[Address]) -> Result<()> {
+pub(super) fn all_in(members: &BTreeSet<Address>, people: &[Address]) -> Result<()> {
     if people.iter().all(|person| members.contains(person)) {
         Ok(())
     } else {

@@ -48,6 +48,12 @@ pub enum GroupEventKind {
     Held,
     /// Nothing shows that the authors of some posts were members.
     Unchecked,
+    /// Members became posters.
+    PosterAdded,
+    /// They are posters no longer.
+    PosterRemoved,
+    /// Its posts have another timer.
+    TimerSet,
 }
 
 /// The sealed column of `group_events`.
@@ -153,6 +159,12 @@ impl Tx<'_> {
             Demoted => format!("{admin} made {names} an ordinary member"),
             Renamed => format!("{admin} renamed the group"),
             Closed => format!("{admin} closed the group"),
+            PosterAdded => format!("{admin} made {names} a poster"),
+            PosterRemoved => format!("{admin} stopped {names} being a poster"),
+            TimerSet => format!("{admin} changed the timer"),
+            YouWereRemoved if self.access()? == crate::social::Access::SignedOut => {
+                "this device was signed out, and has been shut out of the group".to_owned()
+            }
             YouWereRemoved => {
                 "you were removed, and have missed any posts that this device had not fetched by then"
                     .to_owned()
@@ -205,6 +217,9 @@ impl Groups<'_> {
                 EventKind::Demoted => GroupEventKind::Demoted,
                 EventKind::Renamed => GroupEventKind::Renamed,
                 EventKind::Closed => GroupEventKind::Closed,
+                EventKind::PosterAdded => GroupEventKind::PosterAdded,
+                EventKind::PosterRemoved => GroupEventKind::PosterRemoved,
+                EventKind::TimerSet => GroupEventKind::TimerSet,
             };
             let logged = Logged { by: Some(step.by), people, others, ..self.event(kind) };
             self.add_event(key, Some(step.number), logged)?;
@@ -216,7 +231,7 @@ impl Groups<'_> {
         Ok(!self.0.db.groups().events::<Logged>(key, 1)?.is_empty())
     }
 
-    /// Hears that what looked like the worker's removal was their own leave.
+    /// Hears that what looked like the worker's removal was their own leave, or a sign-out that they have undone.
     pub(super) fn retract_removal(self, key: &PublicKey) -> Result<()> {
         let events = self.0.db.groups().events::<Logged>(key, u32::MAX)?;
         let removal = events.iter().rfind(|(.., logged)| logged.kind == GroupEventKind::YouWereRemoved);

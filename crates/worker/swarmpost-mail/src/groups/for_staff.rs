@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use swarmpost_base::{MailboxId, PublicKey, SigningKey};
 use swarmpost_envelope::{Address, GroupId};
 use swarmpost_group::tracker::Standing;
-use swarmpost_group::{Admin, Revoked, Secret, Wish};
+use swarmpost_group::{Admin, Authors, Group, Revoked, Secret, Wish};
 use swarmpost_wire::mail::Op;
 
 use super::{Groups, Kept, Notice, Task, TaskName};
@@ -35,13 +35,20 @@ pub(super) struct Revocations<'a> {
     tx: &'a Tx<'a>,
     registrar: Option<Address>,
     founder: Address,
+    key: PublicKey,
     error: Cell<Option<Error>>,
 }
 
 impl<'a> Revocations<'a> {
     pub(super) fn of(tx: &'a Tx<'a>, kept: &Kept) -> Result<Self> {
         let registrar = tx.staff().organisation()?.map(|by| Address(by.registrar));
-        Ok(Self { tx, registrar, founder: kept.tracker.entry.charter.founder, error: Cell::default() })
+        Ok(Self {
+            tx,
+            registrar,
+            founder: kept.tracker.entry.charter.founder,
+            key: kept.key(),
+            error: Cell::default(),
+        })
     }
 
     pub(super) fn check(self) -> Result<()> {
@@ -56,12 +63,6 @@ impl<'a> Revocations<'a> {
         })
     }
 
-    /// The worker's book, if the members of this group must read it.
-    pub(super) fn own_book(&self, kept: &Kept) -> Result<Option<MailboxId>> {
-        let admins = kept.tracker.view.as_ref().map_or(&[][..], |view| &view.state.admins);
-        Ok(self.tx.staff().organisation()?.filter(|_| self.concern(admins)).map(|by| by.book))
-    }
-
     fn answer<T: Default>(&self, result: Result<T>) -> T {
         result.map_err(|error| self.error.set(Some(error))).unwrap_or_default()
     }
@@ -73,7 +74,8 @@ impl Revoked for Revocations<'_> {
     }
 
     fn left_to(&self, admins: &[Admin]) -> Vec<Address> {
-        if self.concern(admins) { self.answer(self.tx.staff().revoked()) } else { Vec::new() }
+        let own = if self.concern(admins) { self.answer(self.tx.staff().revoked()) } else { Vec::new() };
+        [own, self.answer(self.tx.groups().revoked_by_others(&self.key))].concat()
     }
 }
 
@@ -166,6 +168,21 @@ impl Groups<'_> {
         })
     }
 
+    /// The same as a test of an address, which any member can make. A large group for announcements may have none.
+    pub(crate) fn roll(self, kept: &Kept) -> Result<Option<Authors>> {
+        Ok(self.opened(kept)?.and_then(|group| group.members()))
+    }
+
+    /// A group's last record, as the worker reads it.
+    pub(crate) fn opened(self, kept: &Kept) -> Result<Option<Group>> {
+        Ok(kept.tracker.group(&self.archive(&kept.key())?, &self.0.keys()?))
+    }
+
+    /// Queues a change that no command has checked.
+    pub(crate) fn want(self, key: &PublicKey, wish: Wish) -> Result<()> {
+        self.get(key)?.map_or(Ok(()), |kept| self.0.queue_change(kept, wish))
+    }
+
     /// The nonces of the groups that this worker has made.
     pub(crate) fn founded(self) -> Result<Vec<[u8; 16]>> {
         let charters = self.all()?.into_iter().map(|kept| kept.tracker.entry.charter);
@@ -229,7 +246,7 @@ impl Groups<'_> {
     /// then, this device could not put them out.
     pub(super) fn take_office(self, key: &PublicKey) -> Result<()> {
         let (staff, mut revoked) = (self.0.staff(), BTreeSet::new());
-        if staff.organisation()?.is_none() && self.books(key)?.is_empty() || is_request(self.0, key)? {
+        if staff.organisation()?.is_none() && self.named_books()?.is_empty() || is_request(self.0, key)? {
             return Ok(());
         }
         for member in self.0.members_to_be(key)? {
@@ -254,7 +271,10 @@ impl Groups<'_> {
         for kept in if people.is_empty() { Vec::new() } else { self.all()? } {
             let Some(view) = kept.tracker.view.as_ref().filter(|view| !view.is_admin) else { continue };
             let may_have_any = match &view.state.listed[..] {
-                [] => Revocations::of(self.0, &kept)?.concern(&view.state.admins),
+                [] => {
+                    Revocations::of(self.0, &kept)?.concern(&view.state.admins)
+                        || self.has_found_any(&kept.key(), people)?
+                }
                 listed => listed.iter().any(|member| people.contains(member)),
             };
             if may_have_any && view.may_post() || people.contains(&self.0.identity().address()) {

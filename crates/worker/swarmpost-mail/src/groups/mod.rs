@@ -23,6 +23,7 @@ mod posted_notes;
 mod questions;
 mod released;
 mod released_list;
+mod roles;
 mod room;
 mod route;
 mod sign_outs;
@@ -31,6 +32,7 @@ mod stored;
 mod strangers;
 mod suspicion;
 mod tasks;
+mod timer;
 mod unproved;
 
 use std::collections::BTreeSet;
@@ -39,8 +41,8 @@ use data_encoding::HEXLOWER;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{MailboxId, PublicKey, Random};
 use swarmpost_envelope::Address;
-use swarmpost_group::Exposure;
 use swarmpost_group::tracker::{Context, Effect, Pieces, Standing, Tracker, View};
+use swarmpost_group::{EventKind, Exposure};
 use swarmpost_store::{Keys, Mailbox, Setting};
 
 pub use commands::{GROUP_MEMBERS_MAX, GROUPS_MAX, Leaving};
@@ -163,10 +165,7 @@ impl Groups<'_> {
         let hides_sign_out = is_strangers && !tx.locks().has_just_moved()?;
         let waived_before = tx.setting(setting(WAIVED, &key))?.unwrap_or_default();
         let (mut waived, posted) = (waived_before.clone(), self.posted_notes(&key)?);
-        let books_before = self.books(&key)?;
-        let mut books = books_before.clone();
-        let own_book = revoked.own_book(kept)?;
-        books.extend(own_book);
+        let has_posts = tx.outgoing().has_mail(&MailboxId(key))?;
         let (value, mut effects) = tx.random(|random| {
             let mut cx = Context {
                 me: &me,
@@ -174,9 +173,8 @@ impl Groups<'_> {
                 revoked: &revoked,
                 posted: &posted,
                 waived: &mut waived,
-                books: &mut books,
                 hides_sign_out,
-                own_book: own_book.filter(|_| !is_strangers),
+                has_posts,
                 archive: &mut archive,
                 pieces: &mut tx.pieces(&key),
                 decisions: &mut decisions,
@@ -190,9 +188,6 @@ impl Groups<'_> {
             (work(&mut kept.tracker, &mut cx), cx.effects)
         });
         revoked.check()?;
-        if books != books_before {
-            tx.set_setting(setting(other_books::BOOKS, &key), &books)?;
-        }
         if waived != waived_before {
             tx.set_setting(setting(WAIVED, &key), &waived)?;
         }
@@ -245,12 +240,15 @@ impl Groups<'_> {
                 }
                 Effect::CheckLeaver(person) => self.check_leaver(&key, person)?,
                 Effect::CheckSignOut(person) => self.check_sign_out(&key, person)?,
-                Effect::PostNote(note) => self.post_note(&key, note)?,
                 Effect::Uninvite(people) => {
                     self.withdraw_invitations(&key, &people)?;
                     self.tell_released_of_removal(&key, &people)?;
                 }
-                Effect::Show(step) => self.log_step(&key, step)?,
+                Effect::Show(step) => {
+                    let mut leaves = step.events.iter().filter(|event| event.kind == EventKind::Left);
+                    leaves.try_for_each(|event| tx.staff().hear_of_leavers(kept, &event.people))?;
+                    self.log_step(&key, step)?
+                }
                 Effect::Rejected(why) => self.log(&key, GroupEventKind::Rejected, Some(why.to_string()))?,
                 Effect::Held(what) => self.log(&key, GroupEventKind::Held, Some(tx.question_text(&what)?))?,
                 Effect::Forked => {
@@ -314,6 +312,12 @@ impl Groups<'_> {
             (Some(old), Standing::Gone) if old.standing() == Standing::Removed => {
                 self.retract_removal(&key)?
             }
+            // Their leaf had only been sealed to a key that this device lacked.
+            (Some(old), Standing::Member)
+                if old.standing() == Standing::Removed && old.membership() == kept.tracker.membership() =>
+            {
+                self.retract_removal(&key)?
+            }
             _ => {}
         }
         if !kept.tracker.is_founding() && old.as_ref().is_some_and(|old| old.tracker.is_founding()) {
@@ -327,6 +331,7 @@ impl Groups<'_> {
         if old.as_ref().is_none_or(|old| old.tracker.entry != *entry) {
             self.list_is_behind()?;
         }
+        self.follow_timer(old.as_ref(), kept)?;
         if old.as_ref().is_some_and(Kept::is_blocked)
             && !kept.is_blocked()
             && tx.outgoing().has_mail(&MailboxId(key))?

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use swarmpost_base::limits::BATCH_ITEMS_MAX;
 use swarmpost_base::padding::padded_len;
 use swarmpost_base::{MailboxId, MessageId, PublicKey, SigningKey, WallTime, codec};
-use swarmpost_envelope::{Address, Content, Destination, GroupKeys, Opened, Postscript, Stamp};
+use swarmpost_envelope::{Address, Content, Destination, Opened, Postscript, Stamp};
 use swarmpost_group::tracker::{REPEAT_AFTER, Standing, Tracker};
 use swarmpost_group::{Charter, Entry, MembershipId, PostedNote};
 use swarmpost_store::Keys;
@@ -66,7 +66,7 @@ pub(super) enum Notice {
     Grant(Box<Grant>),
     /// To whoever has called a roll call.
     SafetyReply(Reply),
-    /// To a group whose record takes no note.
+    /// From 0.6.0, to a group whose record took no note.
     Note(PostedNote),
 }
 
@@ -79,6 +79,7 @@ pub(super) struct Answer(MailboxId, MessageId);
 enum Outgoing {
     Notice(Address, MessageId, Box<Notice>),
     Answer(Answer),
+    /// Queued by 0.6.0.
     Note(MessageId, PostedNote),
 }
 
@@ -129,35 +130,6 @@ impl Groups<'_> {
             self.0.db.sent().expect_echo(&to.0, id)?;
         }
         self.add_notice(key, &Outgoing::Notice(to, id, notice.into()))
-    }
-
-    pub(super) fn queue_note(self, key: &PublicKey, note: PostedNote) -> Result<()> {
-        self.add_notice(key, &Outgoing::Note(self.0.random_id(), note))
-    }
-
-    /// Returns whether it has.
-    pub(super) fn drop_outdated_note(self, place: i64, refusal: &Refusal) -> Result<bool> {
-        match self.0.db.groups().notice::<Outgoing>(place)? {
-            Some((key, _)) if self.is_note_outdated(&key, refusal)? => {
-                Ok(self.0.db.groups().remove_notice(place).map(|()| true)?)
-            }
-            _ => Ok(false),
-        }
-    }
-
-    fn note_task(self, place: i64, key: &PublicKey, id: MessageId, note: PostedNote) -> Result<Option<Task>> {
-        let way = self.get(key)?.and_then(|Kept { tracker, .. }| {
-            let (view, (epoch, secret)) = tracker.view.as_ref().zip(tracker.keys.last())?;
-            let keys = GroupKeys::of_record(tracker.entry.charter.mailbox, view.read_key(), *epoch, secret.0);
-            (*epoch == note.epoch).then_some((keys, view.known.id, view.post_key()?))
-        });
-        let Some((keys, record, signer)) = way else {
-            return Ok(self.0.db.groups().remove_notice(place).map(|()| None)?);
-        };
-        let mailbox = keys.mailbox();
-        let item = self.seal_notice(Destination::Group(keys), id, &Notice::Note(note))?;
-        let op = self.post(&MailboxId(*key), record, vec![item])?;
-        Ok(Some(Task::new(TaskName::Notice(place), mailbox, op, Some(signer))))
     }
 
     pub(crate) fn send_grant(self, to: Address, grant: Grant) -> Result<()> {
@@ -212,7 +184,11 @@ impl Groups<'_> {
             Some((_, Outgoing::Answer(Answer(mailbox, id)))) => {
                 (mailbox, Item { id, kind: ItemKind::Head { parts: 0 }, body: vec![0; padded_len(0)].into() })
             }
-            Some((key, Outgoing::Note(id, note))) => return self.note_task(place, &key, id, note),
+            // The tracker puts it on the record instead.
+            Some((key, Outgoing::Note(..))) => {
+                self.0.db.groups().remove_notice(place)?;
+                return self.update(&key, |kept| kept.tracker.doubt()).map(|()| None);
+            }
             None => return Ok(None),
         };
         Ok(Some(Task {

@@ -154,6 +154,20 @@ impl Tx<'_> {
             let (kind, people) = (OwedKind::Staff, Vec::new());
             all.push(Owed { key: None, group: None, kind, held: false, count, people, text, refused: false });
         }
+        if only.is_none() && self.staff().awaits_naming()? {
+            let (kind, people) = (OwedKind::Staff, Vec::new());
+            let text = self.staff().naming_text()?;
+            all.push(Owed {
+                key: None,
+                group: None,
+                kind,
+                held: false,
+                count: 1,
+                people,
+                text,
+                refused: false,
+            });
+        }
         for Failure { text, .. } in if only.is_none() { self.staff_failures()? } else { Vec::new() } {
             let (kind, people) = (OwedKind::Staff, Vec::new());
             all.push(Owed {
@@ -183,6 +197,7 @@ impl Tx<'_> {
             self.db.groups().unsent_notices(None)? + u64::from(groups.is_list_owed()?),
             self.staff().failed()?,
         );
+        queued += u64::from(self.staff().awaits_naming()?);
         queued += self.staff().owed()? + self.safety_calls().owed()?.len() as u64;
         for kept in groups.all()? {
             queued += u64::from(kept.tracker.changes_waiting()) + u64::from(kept.owes_keys());

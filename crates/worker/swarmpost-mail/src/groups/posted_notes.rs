@@ -1,13 +1,12 @@
-//! An earlier release's record may take no note. Whoever leaves such a group, or signs a device out, says so in a post,
-//! and members read the group before they post to it.
+//! Until 0.6.0, the oldest records took no notes, so a member said in a post that they had left or signed a device out.
+//! Such posts may still wait. So members read a group that has such a record before they post to it.
 
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{MailboxId, PublicKey, WallTime};
 use swarmpost_envelope::Address;
-use swarmpost_group::tracker::{Archive, is_time_to_repeat};
+use swarmpost_group::tracker::Archive;
 use swarmpost_group::{PostedNote, PostedNotes};
 use swarmpost_store::{Keys, Mailbox, Setting};
-use swarmpost_wire::mail::Refusal;
 
 use super::{Groups, setting};
 use crate::Result;
@@ -17,11 +16,11 @@ const STATE: Setting<State> = Setting::new("posted notes in");
 
 #[derive(Default, Serialize, Deserialize)]
 struct State {
-    /// See [`Archive::takes_no_notes`]. An archive can be too large to open for each post.
-    takes_no_notes: bool,
+    /// See [`Archive::predates_notes`]. An archive can be too large to open for each post.
+    predates_notes: bool,
     heard: PostedNotes,
-    /// This device's last, and when. It is repeated, since posts expire.
-    own: Option<(PostedNote, WallTime)>,
+    /// The last that this device posted.
+    _own: Option<(PostedNote, WallTime)>,
 }
 
 impl Groups<'_> {
@@ -29,7 +28,7 @@ impl Groups<'_> {
     pub fn mailbox_with_notes(self, key: &PublicKey) -> Result<Option<MailboxId>> {
         let tracker = self.get(key)?.map(|kept| kept.tracker);
         match tracker.filter(|tracker| tracker.view.as_ref().is_some_and(|view| !view.is_admin)) {
-            Some(tracker) if self.posted(key)?.takes_no_notes => Ok(Some(tracker.entry.charter.mailbox)),
+            Some(tracker) if self.posted(key)?.predates_notes => Ok(Some(tracker.entry.charter.mailbox)),
             _ => Ok(None),
         }
     }
@@ -40,31 +39,11 @@ impl Groups<'_> {
 
     /// Hears that a group's archive has changed.
     pub(super) fn review_posted_notes(self, key: &PublicKey, archive: &Archive) -> Result<()> {
-        let takes_no_notes = archive.takes_no_notes();
+        let predates_notes = archive.predates_notes();
         match self.0.setting(setting(STATE, key))? {
-            Some(state) if state.takes_no_notes == takes_no_notes => Ok(()),
-            _ => self.0.set_setting(setting(STATE, key), &State { takes_no_notes, ..State::default() }),
+            Some(state) if state.predates_notes == predates_notes => Ok(()),
+            _ => self.0.set_setting(setting(STATE, key), &State { predates_notes, ..State::default() }),
         }
-    }
-
-    pub(super) fn post_note(self, key: &PublicKey, note: PostedNote) -> Result<()> {
-        let (state, now) = (self.posted(key)?, self.0.wall());
-        if state.own.is_some_and(|(last, at)| last == note && !is_time_to_repeat(at, now)) {
-            return Ok(());
-        }
-        self.0.set_setting(setting(STATE, key), &State { own: Some((note, now)), ..state })?;
-        self.queue_note(key, note)
-    }
-
-    /// Hears why a note was refused. Returns whether the record has changed, and so must say if one is still needed.
-    pub(super) fn is_note_outdated(self, key: &PublicKey, refusal: &Refusal) -> Result<bool> {
-        match refusal {
-            Refusal::Lost(era) => _ = self.hear_refusal(key, *era)?,
-            Refusal::Stale | Refusal::Behind => {}
-            _ => return Ok(false),
-        }
-        self.0.set_setting(setting(STATE, key), &State { own: None, ..self.posted(key)? })?;
-        self.update(key, |kept| kept.tracker.doubt()).map(|()| true)
     }
 
     pub(super) fn hear_posted_note(self, mailbox: &MailboxId, from: Address, note: PostedNote) -> Result<()> {
@@ -73,7 +52,7 @@ impl Groups<'_> {
         };
         let mut state = self.posted(&key)?;
         // The newest posts are read first.
-        if !state.takes_no_notes
+        if !state.predates_notes
             || state.heard.get(&from).is_some_and(|known| *known == note || known.epoch > note.epoch)
         {
             return Ok(());
@@ -122,7 +101,7 @@ mod tests {
         };
         let heard = store.write(WallTime(1), |tx| {
             tx.db.mailboxes().start(&Mailbox::new(MailboxId(key), Keys::Group(key)))?;
-            tx.set_setting(setting(STATE, &key), &State { takes_no_notes: true, ..State::default() })?;
+            tx.set_setting(setting(STATE, &key), &State { predates_notes: true, ..State::default() })?;
             tx.locks().look(from)?;
             tx.groups().hear_letter(&MailboxId(key), MessageId([4; 16]), None, &letter, &notice)?;
             tx.groups().posted_notes(&key)

@@ -106,6 +106,10 @@ impl Tx<'_> {
             Wish::Release(..) | Wish::Close(..) => "leaving".to_owned(),
             Wish::Promote(_) => format!("making {names} admin"),
             Wish::Demote(_) => format!("making {names} an ordinary member"),
+            Wish::AddPosters(_) => format!("making {names} a poster"),
+            Wish::RemovePosters(_) => format!("stopping {names} being a poster"),
+            Wish::Reopen => "opening it again".to_owned(),
+            Wish::SetTimer(_) => "changing the timer".to_owned(),
             Wish::Rename(name) => format!("renaming it to {name}"),
             Wish::Renew => "telling its members that the book has changed".to_owned(),
         })

@@ -19,7 +19,7 @@ pub(super) const OWN_WORD: &str = "its swarm has had a loss, which may have let 
 const DISPUTED: &str = "its swarm has had a loss, and an admin has since been put out who may have known of a removal. Posts wait until you have checked its members and admins, and go on with `group join`";
 const LEAVER_HAS_KEY: &str = "somebody who has left or been revoked, or a device that was signed out, could still read new posts. Posts wait until any of its admins has connected and shut them out, or you go on with `group join`";
 const LOCK_UNREAD: &str = "a member has signed a device out, which can read new posts until their own swarm answers. Posts wait for that, or until you remove them or go on with `group join`";
-const NEWS_LATE: &str = "the network has not yet said whether one of its members has been revoked or has left. Posts wait for that, unless they are urgent or you go on with `group join`";
+const NEWS_LATE: &str = "the network has not yet said whether one of its members has been revoked or has left. Posts wait for that, even urgent ones, unless you go on with `group join`";
 const ADMINS_REVOKED: &str = "its admins have all been revoked, and could still read new posts, since only an admin can put anybody out. Make a new group of the others, and send the posts there with `group move-posts`";
 
 /// What is to be done with a group's queued posts.
@@ -60,7 +60,9 @@ impl Groups<'_> {
             let keys = GroupKeys::of_record(tracker.entry.charter.mailbox, view.read_key(), *number, key.0);
             return match view.post_key() {
                 Some(signer) => {
-                    let wait = self.is_checking_locks(&queue.0)?.then_some(Route::Wait);
+                    // Otherwise only those who read such a post might get its timer.
+                    let is_early = self.queued_timer(&kept)?.is_some();
+                    let wait = (is_early || self.is_checking_locks(&queue.0)?).then_some(Route::Wait);
                     Ok(self.unproved_route(&kept)?.or(wait).or(Some(Route::Open(
                         keys,
                         view.known.id,
@@ -68,7 +70,7 @@ impl Groups<'_> {
                     ))))
                 }
                 None if view.state.closed => held("the group is closed"),
-                None => held("only the group's admins may post"),
+                None => held("only the group's admins may post, and the posters whom they choose"),
             };
         }
         match tracker {
@@ -145,7 +147,8 @@ impl Groups<'_> {
         let era = tracker.as_ref().map(Tracker::era).unwrap_or_default();
         // An admin who steps down keeps the posting key for a while.
         let is_exact = tracker.and_then(|tracker| tracker.view).is_none_or(|view| view.state.announce);
-        Ok(Op::PostIn { era, record, is_exact, items })
+        let books = Some(self.named_books()?.iter().map(swarmpost_map::book_print).collect());
+        Ok(Op::PostIn { era, record, is_exact, books, items })
     }
 
     /// The key that fetches a group's mail, and the record that it is of.

@@ -2,13 +2,16 @@
 
 use swarmpost_base::PublicKey;
 use swarmpost_base::codec::{self, DecodeError};
-use swarmpost_group::tracker::{Archive, ReleasedArchive, ReleasedParting, ReleasedTail, ReleasedTracker};
+use swarmpost_group::Terms;
+use swarmpost_group::tracker::{
+    Archive, ReleasedArchive, ReleasedParting, ReleasedTail, ReleasedTracker, View,
+};
 use swarmpost_store::Setting;
 
 use super::{Groups, Kept, setting};
 use crate::Result;
 
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
 /// An archive of the first version starts with 0 or 1.
 const ARCHIVE_VERSION: u8 = 3;
 /// A group of the first version starts with its founder's key, which is never this.
@@ -53,17 +56,25 @@ fn decode_archive(bytes: &[u8], parting: ReleasedParting) -> Result<Archive, Dec
 }
 
 fn decode(bytes: &[u8]) -> Result<Kept, DecodeError> {
-    if let Some(versioned) = bytes.strip_prefix(&NO_KEY) {
-        return codec::decode_versioned(VERSION, versioned);
+    let mut kept: Kept = match bytes.strip_prefix(&NO_KEY) {
+        // It lacks the tracker's first field.
+        Some([2, rest @ ..]) => codec::decode(&[&codec::encode(&Terms::default()), rest].concat())?,
+        Some(versioned) => return codec::decode_versioned(VERSION, versioned),
+        None => decode_first(bytes)?,
+    };
+    let matters = |view: &View| view.is_admin || view.may_post() && kept.tracker.can_get_keys();
+    if kept.tracker.view.as_ref().is_some_and(matters) {
+        // An earlier release may have taken a key that a leaver drew, or left an admin's work undone. Opening the record again shows that.
+        kept.tracker.doubt();
     }
+    Ok(kept)
+}
+
+fn decode_first(bytes: &[u8]) -> Result<Kept, DecodeError> {
     let (tracker, rest) = codec::decode_prefix::<ReleasedTracker>(bytes)?;
     let ((inviter, answers, named_after, must_move, is_read_out), tail) = codec::decode_prefix(rest)?;
     let tail = if tail.is_empty() { ReleasedTail::default() } else { codec::decode(tail)? };
-    let mut tracker = tracker.upgrade(tail);
-    if tracker.view.as_ref().is_some_and(|view| view.is_admin) {
-        // An earlier release's record may take no leave notes. Opening it again has that mended.
-        tracker.doubt();
-    }
+    let tracker = tracker.upgrade(tail);
     Ok(Kept { answers, named_after, must_move, is_read_out, ..Kept::new(tracker, inviter) })
 }
 

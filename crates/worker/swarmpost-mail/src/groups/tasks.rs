@@ -160,10 +160,14 @@ impl Groups<'_> {
                 self.answer(&mut kept)?;
             }
             self.review_sign_outs(&mut kept)?;
+            if self.give_back(&kept)? {
+                kept = self.get(&kept.key())?.unwrap_or(kept);
+            }
             if self.awaits_names(&kept)? {
                 continue;
             }
-            let is_due = self.awaits_locks(&kept, 0)? || kept.tracker.is_due(self.0.wall());
+            let needs_key = kept.tracker.draws_key() && self.0.outgoing().has_mail(&MailboxId(kept.key()))?;
+            let is_due = self.awaits_locks(&kept, 0)? || kept.tracker.is_due(self.0.wall()) || needs_key;
             if is_due && !self.must_post_first(&kept)? {
                 let urgency = match &kept.tracker {
                     tracker if tracker.is_stuck() => Urgency::Stuck,
@@ -171,7 +175,7 @@ impl Groups<'_> {
                     tracker if tracker.is_leave_waiting() && !tracker.is_changing() => Urgency::AfterMail,
                     _ if self.is_handing_over(&kept)? => Urgency::AfterMail,
                     _ if self.is_changing_for_others(&kept)? => Urgency::BesideMail,
-                    tracker if !tracker.is_busy() => Urgency::Routine,
+                    tracker if !tracker.is_busy() && !needs_key => Urgency::Routine,
                     _ => Urgency::Plain,
                 };
                 tasks.push((TaskName::Group(kept.key()), urgency));
@@ -261,7 +265,12 @@ impl Groups<'_> {
             (TaskName::Lock(person), Some((_, pages))) => {
                 return self.0.locks().take_record(person, Some(task.doubts), &pages);
             }
-            (TaskName::Book, Some((known, pages))) => self.0.staff().take_book(task.doubts, known, pages)?,
+            (TaskName::Book, Some((known, pages))) => {
+                self.0.staff().take_book(task.doubts, known, pages)?;
+                if self.0.staff().is_polling_book()? {
+                    return Ok(Answered::Again);
+                }
+            }
             (TaskName::OtherBook(book), Some((known, pages))) => {
                 self.take_other_book(book, task.doubts, known, pages)?
             }
@@ -369,11 +378,6 @@ impl Groups<'_> {
             (TaskName::SafetyReply(id), ..) if is_done || is_refused => {
                 self.0.safety_calls().take_outcome(id, refusal.filter(|_| !is_done))?
             }
-            (TaskName::Notice(place), Op::PostIn { .. }, _)
-                if refusal.map_or(Ok(false), |why| self.drop_outdated_note(place, why))? =>
-            {
-                return Ok(Answered::Done);
-            }
             (TaskName::Notice(place), ..) if is_done || is_refused => {
                 self.notice_answered(place, refusal.filter(|_| !is_done))?
             }
@@ -427,6 +431,7 @@ impl Groups<'_> {
         self.hear_early_words(key)?;
         self.share_words(key)?;
         self.get(key)?.map_or(Ok(()), |kept| self.place_sign_outs(&kept, was_plain_member))?;
+        self.get(key)?.map_or(Ok(()), |kept| self.record_timer(kept))?;
         self.get(key)?.map_or(Ok(()), |kept| self.judge_early_leaves(&kept))
     }
 
@@ -500,7 +505,7 @@ impl Groups<'_> {
             && !kept.tracker.is_amid_upload()
             && self
                 .archive(&kept.key())
-                .map(|it| it.takes_no_notes() || it.wishes().any(|wish| *wish != Wish::Renew))?)
+                .map(|it| it.predates_notes() || it.wishes().any(|wish| *wish != Wish::Renew))?)
     }
 
     /// Whether an admin who steps down has posts that are free to go, and that only an admin may send.

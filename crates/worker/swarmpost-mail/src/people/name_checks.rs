@@ -173,7 +173,9 @@ impl Tx<'_> {
             Addressed::Command(_) => Ok(()),
             Addressed::Changes(group) => {
                 let is_held = |wish: &Wish| match wish {
-                    Wish::Release(..) | Wish::Close(..) | Wish::Renew => false,
+                    Wish::Release(..) | Wish::Close(..) | Wish::Renew | Wish::SetTimer(_) | Wish::Reopen => {
+                        false
+                    }
                     _ => group == *former || wish.people().contains(&Address(*former)),
                 };
                 self.groups()

@@ -60,7 +60,13 @@ pub struct GroupSummary {
     pub admins: Vec<String>,
     /// Whether this worker may change it.
     pub you_are_admin: bool,
-    /// Whether only admins may post.
+    /// The addresses of the members who may post announcements and call rolls, and can change nothing.
+    pub posters: Vec<String>,
+    /// Whether it is a team or an all-staff list, whose only admin is its registrar.
+    pub is_registrars: bool,
+    /// See [`Tx::may_call_roll`].
+    pub may_call_roll: bool,
+    /// Whether only admins and posters may post.
     pub announce: bool,
     /// Whether this worker may post.
     pub may_post: bool,
@@ -78,8 +84,10 @@ pub struct GroupSummary {
     pub leaving: Leaving,
     /// Whether posts wait for this admin's [`Tx::vouch_for_group`].
     pub asks_your_word: bool,
-    /// Whether this worker's posts wait for the admins' word, or for [`Tx::join_group`].
+    /// Whether this worker's posts wait for an admin or for late news, unless [`Tx::join_group`] lets them go.
     pub awaits_admins: bool,
+    /// The last urgent post among those, if there is one.
+    pub urgent_waits: Option<Row>,
     /// Whether the worker has asked to leave, and is still in until this device has sent that.
     pub leave_waits: bool,
     /// Why posts cannot go for now.

@@ -6,6 +6,7 @@ use swarmpost_wire::mail::{Item, Op, Request};
 use swarmpost_wire::record::RecordId;
 
 use swarmpost_envelope::Account;
+use swarmpost_group::Wish;
 use swarmpost_staff::{Code, Registry};
 use swarmpost_wire::lock::Lock;
 
@@ -74,7 +75,10 @@ fn post_with(
     let items =
         swarmpost_envelope::seal(author, &to, tx.random_id(), Stamp::default(), &Message::text(text))?;
     Ok((
-        Request { mailbox, op: Op::PostIn { era: Default::default(), is_exact: true, record, items } },
+        Request {
+            mailbox,
+            op: Op::PostIn { era: Default::default(), is_exact: true, books: None, record, items },
+        },
         signer,
     ))
 }
@@ -161,4 +165,32 @@ pub fn leave_regardless(tx: &Tx, group: &PublicKey) -> Result<()> {
 /// Where a group lives.
 pub fn group_mailbox(tx: &Tx, group: &PublicKey) -> Result<MailboxId> {
     Ok(tx.groups().mailbox(group)?.ok_or(super::InputError::NotAGroup)?)
+}
+
+/// The keys of a group's posts that a device has, even if its owner is out. The one in force is last.
+pub fn post_keys(tx: &Tx, group: &PublicKey) -> Result<Vec<[u8; 32]>> {
+    Ok(tx.groups().get(group)?.into_iter().flat_map(|kept| kept.tracker.keys).map(|(_, key)| key.0).collect())
+}
+
+/// Who made the key in force.
+pub fn key_drawer(tx: &Tx, group: &PublicKey) -> Result<Option<Address>> {
+    let Some(kept) = tx.groups().get(group)? else { return Ok(None) };
+    let steps = tx.groups().opened(&kept)?.map(|group| group.steps()).unwrap_or_default();
+    let made_in = kept.tracker.keys.last().map(|(number, _)| *number);
+    Ok(steps.iter().find(|step| Some(step.number) == made_in).map(|step| step.by))
+}
+
+/// Queues a promotion as 0.6.0 did, in a registrar's group too.
+pub fn promote_unchecked(tx: &Tx, group: &PublicKey, person: Address) -> Result<()> {
+    tx.groups().want(group, Wish::Promote(vec![person]))
+}
+
+/// The same for a demotion.
+pub fn demote_unchecked(tx: &Tx, group: &PublicKey, person: Address) -> Result<()> {
+    tx.groups().want(group, Wish::Demote(vec![person]))
+}
+
+/// And for closing it.
+pub fn close_unchecked(tx: &Tx, group: &PublicKey) -> Result<()> {
+    tx.begin_leaving(group, true)
 }

@@ -272,7 +272,7 @@ impl SafetyCalls<'_> {
         let ([needs_help, silent, has_it, safe], left_out) = (counts, (found.len() - people.len()) as u32);
         let counts = Headcount { needs_help, silent, has_it, safe };
         // Whoever fetches the order now takes it for a plain post.
-        let is_admin = tx.group(&call.group)?.is_some() && tx.admins(&call.group)?.contains(&call.caller);
+        let is_admin = tx.group(&call.group)?.is_some() && tx.speaks_for(&call.group, &call.caller)?;
         Ok(Board {
             call: self.describe(&call)?,
             versions,
@@ -360,6 +360,10 @@ impl SafetyCalls<'_> {
     /// Without the caller. One who can no longer list them is left with those who were called.
     pub(super) fn members(self, call: &Call) -> Result<BTreeSet<Address>> {
         let mut members = self.0.members(&call.group, GROUP_MEMBERS_MAX)?;
+        if members.is_empty() {
+            // A poster cannot open a large group's tree.
+            members = self.0.team_addresses(&call.group)?;
+        }
         if members.is_empty() {
             members.extend(self.heard(call.id)?.iter().filter(|it| it.was_called).map(|it| it.person));
         }

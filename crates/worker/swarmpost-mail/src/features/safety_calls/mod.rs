@@ -153,7 +153,7 @@ impl Tx<'_> {
 }
 
 impl SafetyCalls<'_> {
-    /// Queues an order for a group of which the worker is an admin. Returns the call's number.
+    /// Queues an order for a group of which the worker is an admin or a poster. Returns the call's number.
     pub fn start(self, group: &PublicKey, order: &str) -> Result<u32> {
         let id = self.sealed(self.0.random_id().0);
         self.note_start(id)?;
@@ -210,7 +210,7 @@ impl SafetyCalls<'_> {
             return Err(SafetyCallError::BadOrder.into());
         }
         tx.check_access()?;
-        tx.groups().check_administered(group)?;
+        tx.groups().check_may_call_roll(group)?;
         let apart = (!is_first).then(|| format!("-{}", HEXLOWER.encode(&tx.random_id().0[..4])));
         let label = format!("{LABEL}{}{}@{:x}", HEXLOWER.encode(&id.0), apart.unwrap_or_default(), version.0);
         let heading = HEADINGS[version.step().unwrap_or(Step::Start) as usize];
@@ -226,7 +226,7 @@ impl SafetyCalls<'_> {
         let key @ (caller, _) = (Address(record.from), id);
         let was_admin =
             || number.map_or(Ok(false), |number| tx.groups().was_demoted_after(group, &caller, number));
-        if tx.group(group)?.is_none() || !tx.admins(group)?.contains(&caller) && !was_admin()? {
+        if tx.group(group)?.is_none() || !tx.speaks_for(group, &caller)? && !was_admin()? {
             return Ok(());
         }
         let (known, is_own) = (self.get(key)?, caller == tx.identity().address());

@@ -27,7 +27,7 @@ impl Timers<'_> {
     }
 
     /// Strangers must not be able to fill the list.
-    pub(super) fn list_unless_request(self, conversation: &PublicKey, timer: Timer) -> Result<()> {
+    pub(crate) fn list_unless_request(self, conversation: &PublicKey, timer: Timer) -> Result<()> {
         if is_request(self.0, conversation)? { Ok(()) } else { self.list(conversation, timer) }
     }
 

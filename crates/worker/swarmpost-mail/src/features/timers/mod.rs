@@ -63,14 +63,14 @@ fn subject(row: Row) -> [u8; 8] {
 
 impl Tx<'_> {
     /// Has a conversation's messages from now on disappear after so many seconds, or with 0 stay.
-    /// In a group, it takes an admin.
+    /// In a group it is an admin's change, which all members get with the group's record.
     pub fn set_timer(&self, conversation: &PublicKey, seconds: u32) -> Result<()> {
+        let after = self.timers().for_new_mail(conversation)?.map_or(0, |old| old.set_at + 1);
+        let timer = Timer { set_at: after.max(self.wall().0 / 1000), seconds };
         if self.admin_of(conversation)?.is_some() {
-            self.groups().check_administered(conversation)?;
+            return self.groups().set_timer(conversation, timer);
         }
         self.devices().note_timer(conversation)?;
-        let after = self.timers().in_force(conversation)?.map_or(0, |old| old.set_at + 1);
-        let timer = Timer { set_at: after.max(self.wall().0 / 1000), seconds };
         self.timers().put(conversation, timer)?;
         self.timers().list(conversation, timer)?;
         self.timers().tell(conversation)
@@ -78,7 +78,11 @@ impl Tx<'_> {
 
     /// The seconds after which a conversation's new messages disappear.
     pub fn timer(&self, conversation: &PublicKey) -> Result<Option<u32>> {
-        Ok(self.timers().in_force(conversation)?.map(|timer| timer.seconds).filter(|seconds| *seconds > 0))
+        Ok(self
+            .timers()
+            .for_new_mail(conversation)?
+            .map(|timer| timer.seconds)
+            .filter(|seconds| *seconds > 0))
     }
 
     /// When [`Tx::erase_expired`] may next have work.
@@ -175,6 +179,7 @@ impl Timers<'_> {
         if let Some(timer) = known {
             self.list(conversation, timer).and_then(|()| self.check_setter(conversation, timer))?;
         }
+        let known = self.for_new_mail(conversation)?;
         self.note_if_early(row, id, known)?;
         self.give(row, id, known)
     }
@@ -184,7 +189,7 @@ impl Timers<'_> {
         if self.0.groups().awaits_list()? {
             return Ok(());
         }
-        UNQUEUED.put(self.0, &unqueued.to_le_bytes(), &self.in_force(conversation)?)
+        UNQUEUED.put(self.0, &unqueued.to_le_bytes(), &self.for_new_mail(conversation)?)
     }
 
     /// Gives that timer to the message's row, if it has been queued.
@@ -287,6 +292,11 @@ impl Timers<'_> {
 
     pub(crate) fn in_force(self, conversation: &PublicKey) -> Result<Option<Timer>> {
         Ok(TIMERS.get(self.0, &conversation.0)?.max(self.listed(conversation)?))
+    }
+
+    /// The same, unless the worker has queued another for a group.
+    fn for_new_mail(self, conversation: &PublicKey) -> Result<Option<Timer>> {
+        Ok(self.in_force(conversation)?.max(self.0.groups().timer_to_be(conversation)?))
     }
 
     /// Every conversation, and every other address that has a timer.

@@ -3,14 +3,16 @@
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{MailboxId, PublicKey, WallTime};
+use swarmpost_group::Secret;
 use swarmpost_group::tracker::is_time_to_repeat;
 use swarmpost_staff::sheet::fold;
-use swarmpost_staff::{BookKey, Entry, Registry, Rows, hints};
+use swarmpost_staff::{BookKey, Entry, Registry, Rows, Teams, revoked};
 use swarmpost_store::Setting;
 use swarmpost_wire::held::Held;
 use swarmpost_wire::mail::Op;
-use swarmpost_wire::record::{Known, Put, RecordId, RecordPage, Shelves};
+use swarmpost_wire::record::{IS_BOOK, Known, Put, RecordId, RecordPage, Shelves};
 
+use super::lists::Rosters;
 use super::teams::all_staff;
 use super::{PEOPLE, Staff};
 use crate::Result;
@@ -22,8 +24,8 @@ pub(super) const UNPUBLISHED: Table<String> = Table::new(Kind::Unpublished);
 const STATE: Setting<State> = Setting::new("state of the book");
 /// It may be megabytes, so it is loaded only when it has changed.
 const RECORD: Setting<Held> = Setting::new("record of the book");
-/// Present once what 0.5.0 kept out of the book is bound for it.
-const HAS_OLD_ROWS: Setting<bool> = Setting::new("unused invites and hints are published");
+/// Present once what earlier releases kept out of the book is bound for it.
+const HAS_OLD_ROWS: Setting<bool> = Setting::new("the book's second version is published");
 /// Present while a worker has read the book since the all-staff list last changed.
 const IS_AS_NEW_AS_LIST: Setting<bool> = Setting::new("book is as new as the list");
 /// More than fit one record.
@@ -123,7 +125,13 @@ impl Staff<'_> {
         if !self.is_registrar()? {
             return Ok(self.is_book_in_doubt()?.then_some(Urgency::Optional));
         }
-        Ok((self.is_book_in_doubt()? || self.is_book_behind()?).then_some(Urgency::Plain))
+        Ok((self.is_book_in_doubt()? || self.is_book_behind()? || self.awaits_naming()?)
+            .then_some(Urgency::Plain))
+    }
+
+    /// Whether it is read only so that a sync lasts until the map names it. Each answer says whether the map has changed.
+    pub(crate) fn is_polling_book(self) -> Result<bool> {
+        Ok(self.awaits_naming()? && !self.is_book_in_doubt()? && !self.is_book_behind()?)
     }
 
     fn is_book_behind(self) -> Result<bool> {
@@ -137,24 +145,25 @@ impl Staff<'_> {
         let (tx, state) = (self.0, self.book_state()?);
         let Some(by) = self.organisation()? else { return Ok(None) };
         let task = |op, key| Task::other(TaskName::Book, by.book, op, key, state.doubts);
-        if self.is_book_in_doubt()? {
+        if self.is_book_in_doubt()? || self.is_polling_book()? {
             return Ok(Some(task(Op::GetRecord(Known { id: state.id, shelves: Shelves::ALL }), None)));
         }
         let is_due = self.is_registrar()? && self.is_book_behind()?;
         let Some(list_key) = tx.groups().post_keys(&all_staff(&by))?.pop().filter(|_| is_due) else {
             return Ok(None);
         };
-        let mut entries = Vec::new();
+        let mut people = Vec::new();
         for id in UNPUBLISHED.some(tx, WRITTEN_AT_ONCE)? {
             match self.person(&id)? {
-                Some(person) => entries.push(person.entry),
+                Some(person) => people.push(person),
                 // A repair has lost it.
                 None => UNPUBLISHED.remove(tx, fold(&id).as_bytes())?,
             }
         }
         let (registry, held) = (Registry::of(tx.identity()), self.book_record()?);
+        let entries = Vec::from_iter(people.iter().map(|person| person.entry.clone()));
         let put = registry
-            .with(&held, &list_key, state.epoch, &entries)
+            .with(&held, &list_key, state.epoch, &entries, &self.teams_for_book(&people))
             .upload(held.id().number, Shelves::default());
         Ok(put.into_iter().next().map(|put| task(Op::PutRecord(put.into()), Some(registry.admin().clone()))))
     }
@@ -222,15 +231,23 @@ impl Staff<'_> {
         UNPUBLISHED.put(self.0, fold(&entry.id).as_bytes(), &entry.id)
     }
 
-    /// The registrar's other devices can withdraw only the invites that the book has, and outsiders go by its hints.
+    /// The registrar's other devices can withdraw only the invites that the book has, and outsiders go by its open shelf.
+    /// Every device would fetch a row again, so its teams are added only if their groups do not show them.
     pub(super) fn publish_old_rows(self) -> Result<()> {
         if self.0.setting(HAS_OLD_ROWS)?.is_some() {
             return Ok(());
         }
-        let (held, entries) =
-            (self.book_record()?, PEOPLE.all(self.0)?.into_iter().map(|person| person.entry));
-        let mut lacking = entries.filter(|entry| entry.is_only_invited() || !hints::agree(&held, entry));
-        lacking.try_for_each(|entry| self.publish(&entry))?;
+        let (held, mut rosters) = (self.book_record()?, Rosters::default());
+        for person in PEOPLE.all(self.0)? {
+            let is_invited = person.entry.holder.is_none() && !person.entry.ruling.is_revoked;
+            if is_invited
+                || !revoked::agree(&held, &person.entry)
+                || !self.missing_from(&person, &mut rosters)?.is_empty()
+            {
+                self.publish(&person.entry)?;
+            }
+        }
+        self.change_book(|state| state.is_outdated |= is_first_version(&held))?;
         self.0.set_setting(HAS_OLD_ROWS, &true)
     }
 
@@ -241,21 +258,17 @@ impl Staff<'_> {
             tx.set_setting(RECORD, held)?;
             self.change_book(|state| state.id = held.id())?;
         }
-        let list_keys =
-            self.organisation()?.map_or(Ok(Vec::new()), |by| tx.groups().post_keys(&all_staff(&by)))?;
-        let key = list_keys.iter().rev().find_map(|key| BookKey::of(held, key));
-        let Some(key) = key.or_else(|| is_registrar.then(|| Registry::of(tx.identity()).key(held))) else {
-            return Ok(());
-        };
-        let is_outdated = list_keys.last().is_none_or(|key| BookKey::of(held, key).is_none())
+        let Some(key) = self.book_key(held)? else { return Ok(()) };
+        let is_outdated = self.list_keys()?.last().is_none_or(|key| BookKey::of(held, key).is_none())
             || key.epoch < state.epoch
-            || held.lacking() != Shelves::default();
+            || held.lacking() != Shelves::default()
+            || is_first_version(held);
         self.change_book(|state| {
             (state.opened, state.epoch, state.is_outdated) =
                 (held.id().number, state.epoch.max(key.epoch), is_outdated)
         })?;
         let was_writing = !UNPUBLISHED.is_empty(tx)?;
-        let (Rows { entries, former_names }, mut changed) = (key.rows(held, state.opened), Vec::new());
+        let (Rows { entries, former_names, .. }, mut changed) = (key.rows(held, state.opened), Vec::new());
         for entry in &entries {
             let old = self.person(&entry.id)?;
             let merged = match &old {
@@ -263,7 +276,7 @@ impl Staff<'_> {
                 Some(old) if self.is_in_book(&entry.id)? => old.entry.merged(entry),
                 Some(old) => self.uphold_order(&old.entry, old.entry.merged(entry))?,
             };
-            if is_registrar && merged == *entry && hints::agree(held, entry) {
+            if is_registrar && merged == *entry && revoked::agree(held, entry) {
                 UNPUBLISHED.remove(tx, fold(&entry.id).as_bytes())?;
             } else if is_registrar {
                 self.publish(&merged)?;
@@ -314,6 +327,22 @@ impl Staff<'_> {
         Ok(())
     }
 
+    /// The teams of every row that has them in the book.
+    pub(super) fn team_marks(self) -> Result<Teams> {
+        let held = self.book_record()?;
+        Ok(self.book_key(&held)?.map(|key| key.rows(&held, 0).teams).unwrap_or_default())
+    }
+
+    fn book_key(self, held: &Held) -> Result<Option<BookKey>> {
+        let key = self.list_keys()?.iter().rev().find_map(|key| BookKey::of(held, key));
+        let is_registrar = self.is_registrar()?;
+        Ok(key.or_else(|| is_registrar.then(|| Registry::of(self.0.identity()).key(held))))
+    }
+
+    fn list_keys(self) -> Result<Vec<Secret>> {
+        self.organisation()?.map_or(Ok(Vec::new()), |by| self.0.groups().post_keys(&all_staff(&by)))
+    }
+
     fn book_state(self) -> Result<State> {
         Ok(self.0.setting(STATE)?.unwrap_or_default())
     }
@@ -328,4 +357,9 @@ impl Staff<'_> {
         self.0.changes.borrow_mut().groups = true;
         self.0.set_setting(STATE, &state)
     }
+}
+
+/// The map names no such book.
+fn is_first_version(held: &Held) -> bool {
+    held.record().is_some_and(|record| !record.has_extra(IS_BOOK))
 }

@@ -1,6 +1,5 @@
 //! A worker's side of enrolling: asking with a personal invite, until the book lists them or the registrar says no.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -15,8 +14,6 @@ use crate::social::{Access, InputError};
 use crate::{Result, Tx};
 
 const REQUEST: Setting<Request> = Setting::new("request to enrol");
-/// Groups' admins who need not be told, or not again, that the worker is enrolled.
-const KNOWING_ADMINS: Setting<BTreeSet<Address>> = Setting::new("admins who know of the enrolment");
 /// A request expires as mail does, and the registrar may be away for longer.
 const REPEAT_AFTER: Duration = Duration::from_hours(3 * 24);
 
@@ -79,6 +76,10 @@ impl Tx<'_> {
             return Err(InputError::from(StaffError::RoleUnread).into());
         }
         let by = code.organisation;
+        // A restored registrar may not know yet that it is one.
+        if by.registrar == self.identity().address().0 {
+            return Err(InputError::from(StaffError::OwnInvite).into());
+        }
         self.staff().ask_to_enrol(code).and_then(|()| self.staff().take_role(Role::Worker(by)))
     }
 
@@ -126,22 +127,6 @@ impl Staff<'_> {
             }
             _ => Ok(()),
         }
-    }
-
-    /// Has admins from outside the organisation read the worker's lock, which names the book that their members must read.
-    pub(super) fn tell_outside_admins(self) -> Result<()> {
-        let tx = self.0;
-        if self.is_book_coming()? || tx.is_lock_open()? {
-            return Ok(());
-        }
-        let mut knowing = tx.setting(KNOWING_ADMINS)?.unwrap_or_default();
-        let before = knowing.len();
-        for (admin, group) in tx.groups().trusted_admins()? {
-            if knowing.insert(admin) && !self.vouches_for(&admin)? && !self.has_revoked(&admin)? {
-                tx.groups().tell(admin, Notice::Moved { group })?;
-            }
-        }
-        if knowing.len() == before { Ok(()) } else { tx.set_setting(KNOWING_ADMINS, &knowing) }
     }
 
     pub(super) fn hear_rebuff(self, from: Address, id: &str, generation: u32, why: Rebuff) -> Result<()> {

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use swarmpost_staff::sheet::{self, Problems, Row, fold};
 use swarmpost_staff::{ALL_STAFF, Details, Entry};
 
+use super::lists::Rosters;
 use super::orders::Order;
 use super::teams::UNSETTLED;
 use super::{PEOPLE, Person, StaffError};
@@ -74,6 +75,7 @@ impl Tx<'_> {
         super::orders::FAILED.clear(self)?;
         let named = teams.iter().map(String::as_str).chain([ALL_STAFF]);
         staff.retry_teams(&named.map(|team| staff.team(team)).collect())?;
+        staff.recall_teams(teams.iter().map(|team| staff.team(team)))?;
         let mut changed = Vec::new();
         for (old, new) in rows {
             if old.as_ref().is_some_and(|old| old.entry.ruling != new.entry.ruling) {
@@ -118,7 +120,7 @@ impl Tx<'_> {
         };
         let mut bearers = BTreeMap::<_, u32>::new();
         rows.iter().for_each(|row| *bearers.entry(names::fold(&row.name)).or_default() += 1);
-        let mut numbers = BTreeMap::new();
+        let (mut numbers, mut rosters) = (BTreeMap::new(), Rosters::default());
         for row in rows {
             let old = known.remove(&fold(&row.id));
             numbers.extend(
@@ -134,7 +136,9 @@ impl Tx<'_> {
             let has_namesake = bearers[&names::fold(&row.name)] > 1
                 || old.as_ref().is_some_and(|old| is_marked(&old.entry))
                 || self.was_anothers_name(&row)?;
-            plan.take_row(self, old, row, has_namesake);
+            let missing =
+                old.as_ref().map_or(Ok(Vec::new()), |old| self.staff().missing_from(old, &mut rosters))?;
+            plan.take_row(self, old, row, has_namesake, &missing);
         }
         let mut problems = Vec::new();
         for old in known.into_values() {
@@ -179,7 +183,8 @@ struct Plan {
 }
 
 impl Plan {
-    fn take_row(&mut self, tx: &Tx, old: Option<Person>, row: Row, has_namesake: bool) {
+    /// The groups of the teams that are `missing` lack this person.
+    fn take_row(&mut self, tx: &Tx, old: Option<Person>, row: Row, has_namesake: bool, missing: &[String]) {
         let mut new = old.clone().unwrap_or_else(|| Person {
             entry: Entry { id: row.id, ..Entry::default() },
             ..Person::default()
@@ -195,6 +200,8 @@ impl Plan {
             changes.extend(lacking(before, &row.teams).map(|team| format!("joins {team}")));
             changes.extend(lacking(&row.teams, before).map(|team| format!("leaves {team}")));
         }
+        let back = missing.iter().filter(|team| row.teams.iter().any(|it| fold(it) == fold(team)));
+        changes.extend(back.map(|team| format!("is put back in {team}")));
         let has_other_teams = old.is_some()
             && new.teams.as_ref() != Some(&row.teams)
             && !tx.staff().has_teams(&new.entry, &row.teams);

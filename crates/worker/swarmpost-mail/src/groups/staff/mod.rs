@@ -7,6 +7,7 @@ mod doubts;
 mod enrolment;
 mod error;
 mod import;
+mod lists;
 mod names;
 mod orders;
 mod registrar;
@@ -74,7 +75,7 @@ pub(crate) enum Notice {
     Enrol(Box<(Code, Lock)>),
     /// From the registrar, for the invite of that ID and generation.
     Rebuffed(String, u32, Rebuff),
-    /// The sender has signed devices out, or enrolled. A device that was signed out can say so too, so only the swarm's lock counts.
+    /// The sender has signed devices out. A device that was signed out can say so too, so only the swarm's lock counts.
     Moved {
         /// One of the sender's groups of which the recipient is an admin.
         group: Option<PublicKey>,
@@ -93,12 +94,17 @@ impl Tx<'_> {
     /// Has what the network holds of the staff fetched. Nothing tells a home that it is an old copy, so this comes before
     /// each import.
     pub fn check_staff(&self) -> Result<()> {
+        if self.staff().organisation()?.is_none() {
+            // Another device may have enrolled this address.
+            self.check_lock()?;
+        }
         self.groups().read_list_again().and_then(|()| self.staff().read_book_again())
     }
 
     /// Whether that has been answered.
     pub fn is_staff_checked(&self) -> Result<bool> {
-        Ok(!self.staff().is_in_doubt()?)
+        Ok(!self.staff().is_in_doubt()?
+            && (self.staff().organisation()?.is_some() || !self.is_lock_open()?))
     }
 
     /// The registrar's changes that have failed. [`Tx::owed`] has them too, as held.
@@ -139,13 +145,16 @@ impl Staff<'_> {
     pub(crate) fn tasks(self) -> Result<Vec<(TaskName, Urgency)>> {
         match self.0.setting(ROLE)? {
             Some(Role::Registrar(_)) => {
+                self.employ_self()?;
                 self.publish_old_rows()?;
+                self.put_back_in_teams()?;
                 self.settle_teams()?;
                 self.read_teams_back()?;
+                self.finish_orders()?;
                 self.admit_applicants()?;
                 self.recall_strays()?
             }
-            Some(Role::Worker(_)) => self.ask_again_to_enrol().and_then(|()| self.tell_outside_admins())?,
+            Some(Role::Worker(_)) => self.ask_again_to_enrol()?,
             None => self.recognise_own_list()?,
         }
         let mut tasks = self.0.locks().tasks()?;
@@ -155,7 +164,7 @@ impl Staff<'_> {
 
     /// How many changes to locks, the book and teams are not yet in force.
     pub(crate) fn owed(self) -> Result<u64> {
-        let teams = teams::UNSETTLED.count(self.0)? + self.unmet_counts()?[0];
+        let teams = teams::UNSETTLED.count(self.0)? + self.unmet_counts()?[0] + self.recalled()?;
         Ok(self.0.locks().owed()? + book::UNPUBLISHED.count(self.0)? + teams)
     }
 
@@ -189,7 +198,7 @@ impl Staff<'_> {
     /// Hears which lock is in force on somebody's mailbox.
     pub(crate) fn hear_lock(self, person: &Address, lock: Option<&Lock>) -> Result<()> {
         lock.map_or(Ok(()), |lock| self.take_ruling(person, lock))?;
-        lock.map_or(Ok(()), |lock| self.0.groups().hear_of_employer(*person, lock))?;
+        lock.map_or(Ok(()), |lock| self.0.groups().hear_of_ruling(*person, lock))?;
         if self.has_revoked(person)? && !self.is_settling(person)? {
             self.0.groups().put_out(&BTreeSet::from([*person]))?;
         }
@@ -199,7 +208,9 @@ impl Staff<'_> {
         }
         // This is how a restored device finds its organisation.
         match lock.and_then(Lock::employer).filter(|_| *person == self.0.identity().address()) {
-            Some(by) if self.organisation()? != Some(by) => self.take_role(Role::Worker(by)),
+            Some(by) if self.organisation()? == Some(by) => Ok(()),
+            Some(by) if by.registrar == person.0 => self.take_role(Role::Registrar(by)),
+            Some(by) => self.take_role(Role::Worker(by)),
             _ => Ok(()),
         }
     }
@@ -208,7 +219,6 @@ impl Staff<'_> {
         self.0.set_setting(ROLE, &role)?;
         if let Role::Worker(by) = role {
             self.0.groups().trust(&Address(by.registrar))?;
-            self.0.groups().name_own_book()?;
         }
         self.read_book_again()
     }

@@ -7,6 +7,8 @@ use swarmpost_base::PublicKey;
 use swarmpost_envelope::Address;
 use swarmpost_staff::Entry;
 
+use super::lists::Rosters;
+use super::orders::Order;
 use super::{PEOPLE, Person, Staff, StaffError};
 use crate::people::names::fold;
 use crate::social::{InputError, is_request};
@@ -34,6 +36,10 @@ pub struct Colleague {
     pub state: ColleagueState,
     /// Only the registrar knows them.
     pub teams: Option<Vec<String>>,
+    /// For the registrar: those of the teams whose groups lack them, since they have left or have yet to be added.
+    pub missing_from: Vec<String>,
+    /// For the registrar: whether a change to their row is not yet in force.
+    pub queued: bool,
     /// For the registrar: whether a second device has tried their invite, so that the first may not be theirs.
     pub contested: bool,
 }
@@ -48,6 +54,12 @@ pub enum ColleagueState {
     Enrolled,
     /// Their address or invite no longer works.
     Revoked,
+    /// For the registrar: their revocation is not yet in force, so they may still be reading.
+    Revoking,
+    /// Likewise their reinstatement.
+    Reinstating,
+    /// Likewise the revocation of the address or the invite that has been replaced.
+    Replacing,
 }
 
 impl Tx<'_> {
@@ -63,7 +75,11 @@ impl Tx<'_> {
             }
         });
         found.sort_by_cached_key(|one| (one.entry.details.name.to_lowercase(), one.entry.id.clone()));
-        found.into_iter().take(limit).map(|person| self.staff().describe(person)).collect()
+        found.truncate(limit);
+        match is_registrar {
+            true => self.staff().describe_for_registrar(found),
+            false => found.into_iter().map(|person| self.staff().describe(person)).collect(),
+        }
     }
 
     /// The colleague who has this address, or had it until it was revoked.
@@ -164,6 +180,23 @@ impl Staff<'_> {
                 || !self.ids_ever_called(text)?.is_empty()))
     }
 
+    /// With what is not yet in force.
+    pub(super) fn describe_for_registrar(self, people: Vec<Person>) -> Result<Vec<Colleague>> {
+        let (unmet, mut rosters) = (self.unmet_people()?, Rosters::default());
+        let describe = |person: Person| {
+            let state = match (self.open_order(&person.entry.id)?, person.entry.ruling.is_revoked) {
+                (Some(Order::Revoke), true) => Some(ColleagueState::Revoking),
+                (Some(Order::Reinstate), false) => Some(ColleagueState::Reinstating),
+                (Some(Order::Replace), false) => Some(ColleagueState::Replacing),
+                _ => None,
+            };
+            let queued = state.is_some() || self.is_queued(&person.entry, &unmet)?;
+            let (missing_from, row) = (self.missing_from(&person, &mut rosters)?, self.describe(person)?);
+            Ok(Colleague { state: state.unwrap_or(row.state), queued, missing_from, ..row })
+        };
+        people.into_iter().map(describe).collect()
+    }
+
     pub(super) fn describe(self, person: Person) -> Result<Colleague> {
         let (called, Person { entry, teams, is_contested }) = (self.called(&person.entry)?, person);
         let state = match &entry.holder {
@@ -179,6 +212,8 @@ impl Staff<'_> {
             called,
             state,
             teams: teams.map(Vec::from_iter),
+            missing_from: Vec::new(),
+            queued: false,
             contested: is_contested,
         })
     }

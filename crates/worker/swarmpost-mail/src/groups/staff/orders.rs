@@ -3,6 +3,9 @@
 //! Another of its devices may have ruled on that person unseen, by a clock that is ahead. A revocation is then made again
 //! above that ruling. Any other order fails, since it may be from an old backup, and must undo no revocation.
 
+use std::collections::BTreeSet;
+
+use data_encoding::HEXLOWER;
 use serde::{Deserialize, Serialize};
 use swarmpost_envelope::Address;
 use swarmpost_staff::Entry;
@@ -11,6 +14,7 @@ use swarmpost_wire::lock::{Lock, Ruling};
 
 use super::book::UNPUBLISHED;
 use super::names::in_full;
+use super::teams::UNSETTLED;
 use super::{Failure, Person, Staff};
 use crate::Result;
 use crate::table::{Kind, Table};
@@ -19,6 +23,9 @@ use crate::table::{Kind, Table};
 const ORDERS: Table<Order> = Table::new(Kind::Order);
 /// Likewise. Each stays until the next order for that person, or the next import.
 pub(super) const FAILED: Table<Failure> = Table::new(Kind::FailedOrder);
+
+/// Likewise: the orders that the book and the lock have shown, and that a team or the map has yet to.
+const UNFINISHED: Table<(String, Order)> = Table::new(Kind::Unfinished);
 
 const OVERTAKEN: &str = "another of the registrar's devices has revoked or replaced them meanwhile";
 const TEAMS_UNKNOWN: &str =
@@ -35,7 +42,66 @@ pub(super) enum Order {
 impl Staff<'_> {
     pub(super) fn note_order(self, id: &str, order: Order) -> Result<()> {
         FAILED.remove(self.0, fold(id).as_bytes())?;
+        UNFINISHED.remove(self.0, fold(id).as_bytes())?;
         ORDERS.put(self.0, fold(id).as_bytes(), &order)
+    }
+
+    /// The last order for a row, unless that is wholly in force.
+    pub(super) fn open_order(self, id: &str) -> Result<Option<Order>> {
+        let unfinished = UNFINISHED.get(self.0, fold(id).as_bytes())?.map(|(_, order)| order);
+        Ok(ORDERS.get(self.0, fold(id).as_bytes())?.or(unfinished))
+    }
+
+    /// Forgets the orders that have come into force everywhere.
+    pub(super) fn finish_orders(self) -> Result<()> {
+        let (tx, unfinished) = (self.0, UNFINISHED.all(self.0)?);
+        // Readers hear of the book through the all-staff list.
+        if unfinished.is_empty() || !UNPUBLISHED.is_empty(tx)? || tx.groups().is_changing(&self.own_list())? {
+            return Ok(());
+        }
+        let (unmet, is_named) = (self.unmet_people()?, self.is_book_named()?);
+        for (id, order) in unfinished {
+            let entry = self.person(&id)?.unwrap_or_default().entry;
+            let mut is_open = self.is_queued(&entry, &unmet)? || !is_named && shuts_out(order, &entry);
+            for address in entry.addresses() {
+                is_open |= tx.locks().is_open(&address)?;
+            }
+            if !is_open {
+                UNFINISHED.remove(tx, fold(&id).as_bytes())?;
+                tx.changes.borrow_mut().groups = true;
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether the book or a team lacks something of a row. `unmet` is [`Staff::unmet_people`].
+    pub(super) fn is_queued(self, entry: &Entry, unmet: &BTreeSet<Address>) -> Result<bool> {
+        Ok(!self.is_in_book(&entry.id)?
+            || UNSETTLED.get(self.0, fold(&entry.id).as_bytes())?.is_some()
+            || entry.addresses().any(|address| unmet.contains(&address)))
+    }
+
+    /// Whether a revocation waits for the map to name the book. Until then, outsiders' posts can reach that person.
+    pub(crate) fn awaits_naming(self) -> Result<bool> {
+        for (id, order) in if self.is_book_named()? { Vec::new() } else { UNFINISHED.all(self.0)? } {
+            if self.person(&id)?.is_some_and(|person| shuts_out(order, &person.entry)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// What is then owed, in words.
+    pub(crate) fn naming_text(self) -> Result<String> {
+        let book = self.organisation()?.map(|by| HEXLOWER.encode(by.book.as_bytes())).unwrap_or_default();
+        Ok(format!(
+            "shutting the revoked out of outsiders' groups, which waits until the network's map names your staff list. If that lasts, have the operator run `swarmpost network books add {book}`"
+        ))
+    }
+
+    fn is_book_named(self) -> Result<bool> {
+        let named = self.0.groups().named_books()?;
+        Ok(self.organisation()?.is_none_or(|by| named.contains(&by.book)))
     }
 
     /// What is to stand of a row that was `own`, and is `merged` with rulings that were made in ignorance of its order.
@@ -89,6 +155,7 @@ impl Staff<'_> {
         if !self.is_in_book(id)? || holder.map_or(Ok(false), |holder| self.0.locks().is_open(&holder))? {
             return Ok(());
         }
+        UNFINISHED.put(self.0, fold(id).as_bytes(), &(id.to_owned(), order))?;
         let lacks_teams = holder.is_some() && teams.is_none() && !self.has_teams(&entry, &Default::default());
         if order == Order::Reinstate && lacks_teams {
             return self.fail_order(&entry, TEAMS_UNKNOWN);
@@ -113,4 +180,8 @@ impl Staff<'_> {
         ORDERS.remove(tx, subject.as_bytes())?;
         FAILED.put(tx, subject.as_bytes(), &Failure { id: entry.id.clone(), text })
     }
+}
+
+fn shuts_out(order: Order, entry: &Entry) -> bool {
+    order != Order::Reinstate && entry.addresses().any(|address| entry.active() != Some(address))
 }

@@ -76,7 +76,20 @@ impl Staff<'_> {
         match self.organisation()? {
             Some(by) if by == own => Ok(()),
             Some(_) => Err(InputError::from(StaffError::Enrolled).into()),
-            None => self.take_role(Role::Registrar(own)),
+            None => self.take_role(Role::Registrar(own)).and_then(|()| self.employ_self()),
+        }
+    }
+
+    /// A lock keeps its first organisation. So once the registrar's names itself, none of its other devices can enrol it
+    /// in another, however far behind they are. That takes the phrase.
+    pub(super) fn employ_self(self) -> Result<()> {
+        let (tx, locks) = (self.0, self.0.locks());
+        let is_due = tx.identity().account().is_some()
+            && !tx.is_lock_open()?
+            && locks.own_lock()?.is_none_or(|lock| lock.employer().is_none());
+        match self.organisation()?.filter(|_| is_due) {
+            Some(own) => tx.unless_rejected(|| locks.employ(own)).map(drop),
+            None => Ok(()),
         }
     }
 
@@ -105,7 +118,7 @@ impl Staff<'_> {
         }
         self.decide(Some(&old), &new)?;
         self.follow(&[(Some(old.entry), new.entry.clone())])?;
-        self.describe(new)
+        Ok(self.describe_for_registrar(vec![new])?.remove(0))
     }
 
     /// Stores a row, and has the book, its locks and its teams follow.

@@ -18,15 +18,15 @@ use crate::table::{Kind, Table};
 pub(super) const UNSETTLED: Table<(String, bool)> = Table::new(Kind::Unsettled);
 /// The registrars for whose all-staff lists the worker's lock has been read.
 const NOTED_LISTS: Setting<BTreeSet<Address>> = Setting::new("all-staff lists noted");
-/// Starts the nonce of each such group. The rest follows from its name, so a restored registrar makes no second one.
-const NONCE_START: [u8; 6] = *b"staff:";
+/// The rest of such a group's nonce follows from its name, so a restored registrar makes no second one.
+const NONCE_START: [u8; 6] = Charter::STAFF;
 
 /// The conversation of an organisation's all-staff list.
 pub(super) fn all_staff(by: &Organisation) -> PublicKey {
     GroupId::new(&Address(by.registrar), &nonce(ALL_STAFF)).conversation()
 }
 
-fn nonce(team: &str) -> [u8; 16] {
+pub(super) fn nonce(team: &str) -> [u8; 16] {
     let mut nonce = *blake3::derive_key("swarmpost 5 team", fold(team).as_bytes())
         .first_chunk()
         .expect("it has 32 bytes");

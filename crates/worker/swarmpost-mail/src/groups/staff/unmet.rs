@@ -45,6 +45,11 @@ impl Staff<'_> {
         Ok(UNMET.get(self.0, &team.0)?.map(|unmet| unmet.people).unwrap_or_default())
     }
 
+    /// Everybody of whom some team's record has yet to show a change.
+    pub(super) fn unmet_people(self) -> Result<BTreeSet<Address>> {
+        Ok(UNMET.all(self.0)?.into_iter().flat_map(|unmet| unmet.people.into_keys()).collect())
+    }
+
     /// Holds what is expected against each record that has come to rest.
     pub(super) fn read_teams_back(self) -> Result<()> {
         let (tx, groups) = (self.0, self.0.groups());
@@ -95,7 +100,7 @@ impl Staff<'_> {
             let why = match tx.groups().administers(&team)? {
                 true => "the group did not take that change. Importing the spreadsheet tries it again",
                 false => {
-                    "you are not its admin. Have an admin make you one again, or take the team out of the spreadsheet"
+                    "an earlier release let another admin take it. It comes back when one of its admins connects, if you are a member; otherwise have them add you, or take the team out of the spreadsheet"
                 }
             };
             for (address, is_wanted) in people {

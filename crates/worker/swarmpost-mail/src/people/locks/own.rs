@@ -157,8 +157,6 @@ impl Locks<'_> {
         let (me, phrase) = (self.0.identity().address(), self.0.identity().account());
         let lock = self.pinned(phrase)?;
         let lock = match (lock.employer(), phrase) {
-            // A restored registrar may not know yet that it is one.
-            _ if by.registrar == me.0 => return Err(InputError::from(StaffError::OwnInvite).into()),
             (Some(known), _) if known == by => lock,
             (Some(_), _) => return Err(InputError::from(StaffError::OtherOrganisation).into()),
             (None, Some(phrase)) if !names_phrase(&lock, phrase) => {

@@ -1,0 +1,66 @@
+# The poster shuts people out
+
+## Problem
+Release 0.6.0 could seal a post under a key that somebody held who was out of the group. It had five known ways to do so, and each had been patched more than once.
+
+| way | shown by |
+|---|---|
+| A leaver drew the next key, and an altered program could keep it ([K40](../../bugs/K40-leaver-keeps-keys.md)) | `open_k40_a_leaver_who_remembers_…` |
+| An urgent post went after 2 s of silence from the book ([N1847](../../bugs/N1847-posts-sealed-to-shut-out-device.md)) | `open_n1847_no_urgent_post_…` |
+| An outsider in a group of over 200 could not test the book's hashes against the roll (N1847) | `open_n1847_no_post_of_an_outsider_…` |
+| A group's record did not name the book of a member who enrolled later ([N2821](../../bugs/N2821-outsiders-post-to-the-revoked.md)) | `groups/unaccepted_group_posts_to_the_revoked` |
+| Notes that older admins took away (N2640, N3220) | scripts with 0.5.0 |
+
+Reading the code showed two more. An admin leaves by a record of their own, and so draws its key (N4140). And a record that was full of notes took no leave, while posts went on (N4141).
+
+The common cause was that safety rested on the person who was going, or on word that had to reach the group before they went. The rule now is that the author of a post finds out who is out, and never relies on them.
+
+## Who draws the key after a leave
+| option | verdict |
+|---|---|
+| The leaver, as in 0.6.0 | They know it |
+| Posts wait for an admin | Safe, but every leave stops a small team until its admin has a link |
+| **The next poster, by a key note** | Safe, and nobody waits for an admin. The first post after a leave pays for the note |
+| MLS | An earlier trial with `mls-rs` at 20,000 members had a tree of 3.5 MB and a removal of 1.6 MB, against 0.5 MB and 1.5 kB here. Members also need every commit, so a phrase could not restore them |
+
+A key note must be signed by a member who stays. The first sketch had no signature, since the note is sealed with the group's key. But the leaver has that key too, and could have added the key note themselves.
+A leave now takes two notes, so the swarm takes 32 in place of 16. The room in bytes is the same, and holds 3 key notes in a group of 200. One key note covers every leave before it.
+
+## How a poster learns which books to read
+An outsider cannot know who has enrolled where. These were weighed by reasoning, and only the last was built.
+
+| option | verdict |
+|---|---|
+| The record names its members' books, as in 0.6.0 | The enrolling device must tell every group, even a stranger's, and one whose invitation it has yet to fetch. Each gap was a leak |
+| Read every member's lock before a post | Up to 200 requests, which also show the members to the swarms |
+| One record of revocations for the whole network | Every post in every network would depend on one swarm, even where nobody has staff. Staff would read it beside their own book, at each waking |
+| The revoked addresses in the map | No read at all. But the map is a cache: a swarm that is cut off from the directory would take the post |
+| The operator names each book in the map | Simple, but an organisation is unsafe until somebody runs a command that no manual of 0.6.0 has |
+| **A book names itself, through its shard's leader** | No command. A network with no organisation reads nothing, and staff read only their own book |
+
+The map is still a cache, but of something that changes once, when the staff are first imported. A post lists the books that its author knew, and the group's swarm refuses it if its own map has more. So a device that has been away since before the organisation existed cannot post past it.
+A revocation is called in force only once the registrar sees its book in the map.
+
+**What that opens.** Anybody with an invite can make a book, and every poster would read it. So only 8 name themselves, and none displaces another. `network books` lets the operator add a ninth, or bar one. A false book can revoke nobody, since only a lock counts.
+
+The open shelf now has addresses in place of hashes, because a roll can be tested only for an address. That is 32 bytes for each revoked person in place of 8, and it shows those addresses, with no names.
+
+## Urgent posts
+They get no exception. A call for help that reaches the person it is about may be worse than one that is late, and only its author knows. The post shows as refused as soon as the book is late, after 2 s and six round trips, and the page then asks.
+Direct mail and answers to roll calls never wait. Nor do a registrar's posts to its own groups, unless one has a guest and the map names another book.
+
+## The morning storm
+A post still waits for a read that began after it was written, beside the waking's other first reads. No cached answer is used. That read is made only by a device that has a post to send.
+For staff it asks for the book and for the record of `all-staff`. That record changes after every write to the book, and a waking's fetch names it anyway. So the book's request can later be dropped when that fetch finds no change, with no new format.
+
+## Cost and tests
+
+- The first post after a leave waits for its key note and for one more read of the record: two round trips. The note has 81 bytes for each member, as the leaver's had.
+- In a network with an organisation, a post by somebody outside it takes one more request for each book, and waits while that book's swarm is down. Before, that held only for a group whose record named the book.
+- A post's request has 2 more bytes, and 4 for each book.
+- After an admin leaves a group of over 200, posts wait for another admin, as they do after a member's leave.
+
+It removed book notes, the writing of posted notes and of records' lists of books, and the notice by which a member asked outside admins to read their lock. That is about 230 lines. The readers of all of those stay.
+
+The simulator's `staff::who_is_out` tries both sizes, both kinds of group, a colleague and an outsider as author, urgent and plain posts, three orders of joining and enrolling, and a leave by a member or an admin.
+With no book in the map, the revoked held the key in both sizes, and a poster with an old map reached them.
