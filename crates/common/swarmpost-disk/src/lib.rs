@@ -3,6 +3,7 @@
 //! Reads and writes go to the page cache and are called inline. Syncs block, so logic hands them to its driver as jobs.
 
 mod memory;
+mod pace;
 mod real;
 
 use std::{io, sync::Arc};
@@ -10,6 +11,7 @@ use std::{io, sync::Arc};
 use rustix::io::Errno;
 
 pub use memory::MemoryDisk;
+pub use pace::Pace;
 pub use real::RealDisk;
 
 /// The kernel reads this much of a file at a time, so one bad sector makes this much unreadable.

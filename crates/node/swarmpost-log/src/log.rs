@@ -10,7 +10,8 @@ mod write;
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeSet, VecDeque};
-use std::{io, sync::Arc};
+use std::io;
+use std::sync::{Arc, atomic::AtomicBool, mpsc};
 
 use bytes::Bytes;
 use swarmpost_disk::{Disk, File};
@@ -50,11 +51,16 @@ pub struct Log {
     syncs: sync::Syncs,
     /// What the scrub has yet to read in this pass.
     unscrubbed: Option<std::ops::Range<u64>>,
+    /// Where the pass had got to when the log was opened, until it goes on from there.
+    saved_scrub: Option<u64>,
+    /// Where the scrub's running job will say how far it got.
+    scrubbing: Option<mpsc::Receiver<scrub::Findings>>,
     /// Where to look for more damage, just after the last that was found.
     damage_ahead: Cell<Option<u64>>,
     overwrites: overwrites::Overwrites,
     read_failure: RefCell<Option<String>>,
-    file_checks: u32,
+    /// Whether a job has found that some file is not as this log left it.
+    doubts_files: Arc<AtomicBool>,
     cut_tail: bool,
 }
 
@@ -203,6 +209,7 @@ impl Log {
             extra_bytes: 0,
         };
         let mut log = Self {
+            saved_scrub: scrub::read_place(&folder),
             folder,
             config,
             base: found.base,
@@ -219,10 +226,11 @@ impl Log {
             readers: RefCell::default(),
             tables: Arc::default(),
             unscrubbed: None,
+            scrubbing: None,
             damage_ahead: Cell::default(),
             overwrites: overwrites::Overwrites::default(),
             read_failure: RefCell::default(),
-            file_checks: 0,
+            doubts_files: Arc::default(),
             cut_tail: found.cut_tail,
         };
         found.segments.into_iter().for_each(|segment| log.push_segment(segment));

@@ -130,6 +130,11 @@ impl Keeper {
         self.retry_at.is_some() && self.unsaved_items >= BATCHES_STRANDED_MAX * self.index.batch_items()
     }
 
+    /// See [`Index::hurry`].
+    pub fn hurry(&self) {
+        self.index.hurry();
+    }
+
     pub fn is_busy(&self) -> bool {
         self.job.is_some()
     }

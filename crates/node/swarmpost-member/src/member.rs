@@ -333,6 +333,7 @@ impl Member {
             && (self.queue.len() + self.errands.len() == 0 || cx.now.moment >= until)
         {
             self.errands.abandon(cx, &mut self.totals);
+            self.shards.keeper.hurry();
             if !self.shards.keeper.is_busy() {
                 self.shards.save(cx);
                 self.life = Life::Saving;

@@ -42,7 +42,7 @@ use crate::tombstone::Tombstone;
 use crate::wire::{Body, Note, Position};
 use crate::{GroupId, Lead, Plan};
 
-pub use copy::{Allowance, Turn};
+pub use copy::{Allowance, Turn, WINDOW_BYTES};
 
 /// A copy that has had entries waiting for this long, and has seen none committed, has no quorum that can write.
 const COMMIT_WAIT_MAX: Duration = Duration::from_secs(2);

@@ -68,11 +68,12 @@ pub struct Replicas {
     closing: Option<closing::Closing>,
     gathering: gathering::Gathering,
     copier: background::Copier,
+    intake: background::Intake,
     scrub: background::Scrub,
+    sweeper: background::Sweeper,
     salvage: salvage::Salvage,
     set_aside: SetAside,
     sealed: sealed::SealedLogs,
-    readers_wait: bool,
     headcounts: headcounts::Headcounts,
 }
 
@@ -130,11 +131,12 @@ impl Replicas {
             failures: BTreeMap::new(),
             gathering: gathering::Gathering::default(),
             copier: background::Copier::default(),
+            intake: background::Intake::default(),
             scrub: background::Scrub::default(),
+            sweeper: background::Sweeper::default(),
             salvage: salvage::Salvage::default(),
             set_aside,
             sealed,
-            readers_wait: false,
             headcounts: headcounts::Headcounts::default(),
         })
     }
@@ -157,7 +159,13 @@ impl Replicas {
                 self.node.reserve_file.end_job(result.is_ok());
                 return None;
             }
-            Event::JobDone(job, _) if self.copier.job_done(job) => return None,
+            Event::JobDone(job, _) if self.copier.job_done(now.moment, job) => return None,
+            Event::JobDone(job, _) if self.scrub.owns(job) => {
+                if self.closing.is_none() {
+                    self.dirty.extend(self.scrub.job_done(&mut self.node, &mut self.groups, job));
+                }
+                return None;
+            }
             Event::JobDone(job, _) if self.sealed.owns(job) => {
                 self.sealed.end_job(now.moment);
                 return None;
@@ -213,20 +221,28 @@ impl Replicas {
         }
         self.found_groups();
         let headcount_due = self.run_headcounts();
+        let has_taken_copies = self.take_copies();
         self.dirty.append(&mut self.gathering.release(now));
         for id in std::mem::take(&mut self.dirty) {
             self.flush_group(id, io);
         }
+        if has_taken_copies {
+            self.intake.note_written(&self.groups);
+        }
+        self.sweeper.note_syncs(now, &self.groups);
+        let scrub_due = self.scrub.run(&mut self.groups, io);
         self.look_at_sealed_logs(io);
         self.start_parked_jobs(io);
         self.start_salvage(io);
-        let copies_due = self.copier.pump(&mut self.node, &mut self.groups, io, self.readers_wait);
+        let copies_due = self.copier.pump(&mut self.node, &mut self.groups, io);
         self.node.totals.frames_sent += self.node.peers.send(io.now, io.out);
         if self.changed.is_empty() {
             self.tick_due
                 .min(self.campaign_due)
                 .min(self.node.peers.due())
                 .min(copies_due)
+                .min(self.intake.due(now))
+                .min(scrub_due)
                 .min(headcount_due)
                 .min(self.gathering.due())
         } else {
@@ -362,11 +378,6 @@ impl Replicas {
         self.copier.bytes_per_second = bytes_per_second.max(1);
     }
 
-    /// Says whether the owner's readers are waiting for the disk. Copies to new members and the scrub then give way.
-    pub fn set_readers_wait(&mut self, readers_wait: bool) {
-        self.readers_wait = readers_wait;
-    }
-
     /// The operator accepts a loss: the best log that is left goes on, as the history with this number.
     ///
     /// Every node that still has a copy should be told. One that is not stranded, or has that history, does nothing.
@@ -407,6 +418,23 @@ impl Replicas {
             Ok(decoded) => decoded,
             Err(error) => return tracing::debug!(%from, %error, "dropped a replica frame"),
         };
+        if header.is_copy {
+            self.intake.push(background::Frame { from, header, notes, bytes: frame.len() as u64 });
+        } else {
+            self.take_notes(from, header, notes);
+        }
+    }
+
+    /// Takes in as much of other members' copies as the disk can spare, and says whether there was any.
+    fn take_copies(&mut self) -> bool {
+        let frames = self.intake.take(self.node.now, &self.groups);
+        let has_any = !frames.is_empty();
+        frames.into_iter().for_each(|frame| self.take_notes(frame.from, frame.header, frame.notes));
+        self.node.peers.copy_credit_bytes = self.intake.credit_bytes();
+        has_any
+    }
+
+    fn take_notes(&mut self, from: NodeId, header: wire::Header, notes: Vec<wire::Note>) {
         match self.node.peers.heard(self.node.now, from, header) {
             Arrival::Known => {}
             Arrival::Late => return,
@@ -470,8 +498,7 @@ impl Replicas {
             wanted.extend(group.watched(&self.node));
         }
         self.node.peers.tick(self.node.now, &wanted);
-        let disk_is_wanted = self.readers_wait || self.copier.is_reading();
-        self.dirty.extend(self.scrub.step(&mut self.node, &mut self.groups, disk_is_wanted));
+        self.dirty.extend(self.sweeper.tick(&self.node, &mut self.groups));
         self.forget_stalled_snapshots();
         self.discard_unwanted_wrecks();
     }

@@ -34,6 +34,8 @@ pub struct Peers {
     due: Moment,
     pub stopping: bool,
     pub disk_full: bool,
+    /// What each peer may have in flight of its copies to this node.
+    pub copy_credit_bytes: usize,
     /// When peers were first told that the disk is full.
     full_since: Option<Moment>,
 }
@@ -56,6 +58,8 @@ struct Peer {
     line_notes: Vec<Note>,
     live_notes: Vec<Note>,
     copy_notes: Vec<Note>,
+    /// How much of those is outside every pace.
+    unpaced_bytes: usize,
 }
 
 impl Peer {
@@ -87,6 +91,7 @@ impl Peers {
             due: Moment(u64::MAX),
             stopping: false,
             disk_full: false,
+            copy_credit_bytes: 0,
             full_since: None,
         }
     }
@@ -223,6 +228,18 @@ impl Peers {
         notes.push(note);
     }
 
+    /// Tells the peer that `bytes` of the copies just queued for it must not wait for its pace.
+    pub fn exempt(&mut self, to: NodeId, bytes: usize) {
+        if let Some(peer) = self.peers.get_mut(&to).filter(|peer| !peer.copy_notes.is_empty()) {
+            peer.unpaced_bytes += bytes;
+        }
+    }
+
+    /// What may be in flight of all copies to `node`, by its own word.
+    pub fn copy_credit_of(&self, now: Moment, node: NodeId) -> usize {
+        self.live(now, node).map_or(0, |header| usize::from(header.copy_credit) << 10)
+    }
+
     /// Has the next flush send the notes that are waiting.
     pub fn hurry(&mut self, to: NodeId) {
         if let Some(peer) = self.peers.get_mut(&to) {
@@ -246,6 +263,8 @@ impl Peers {
                 wants_pulses: peer.wanted,
                 stopping: self.stopping,
                 disk_full: self.disk_full,
+                copy_credit: kibibytes(self.copy_credit_bytes),
+                unpaced: 0,
             };
             if peer.pulse_due {
                 peer.pulse_due = false;
@@ -259,7 +278,11 @@ impl Peers {
                 send_frames(
                     *to,
                     Channel::Copy,
-                    Header { is_copy: true, ..header },
+                    Header {
+                        is_copy: true,
+                        unpaced: kibibytes(std::mem::take(&mut peer.unpaced_bytes)),
+                        ..header
+                    },
                     &mut peer.copy_notes,
                     out,
                 );
@@ -269,7 +292,17 @@ impl Peers {
     }
 }
 
-fn send_frames(to: NodeId, channel: Channel, header: Header, notes: &mut Vec<Note>, out: &mut Vec<Action>) {
+fn kibibytes(bytes: usize) -> u16 {
+    bytes.div_ceil(1024).try_into().unwrap_or(u16::MAX)
+}
+
+fn send_frames(
+    to: NodeId,
+    channel: Channel,
+    mut header: Header,
+    notes: &mut Vec<Note>,
+    out: &mut Vec<Action>,
+) {
     let mut rest = notes.as_slice();
     loop {
         let (mut count, mut size) = (0, 64);
@@ -281,7 +314,7 @@ fn send_frames(to: NodeId, channel: Channel, header: Header, notes: &mut Vec<Not
         header.encode_onto(&mut bytes);
         rest[..count].iter().for_each(|note| codec::encode_onto(note, &mut bytes));
         out.push(Action::Send(to, channel, PeerFrame::Replica(bytes.into())));
-        rest = &rest[count..];
+        (rest, header.unpaced) = (&rest[count..], 0);
         if rest.is_empty() {
             return notes.clear();
         }

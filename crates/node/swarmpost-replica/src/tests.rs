@@ -2,6 +2,7 @@
 
 mod ailing;
 mod basics;
+mod cheap_disk;
 mod clones;
 mod cluster;
 mod disks;
@@ -16,5 +17,6 @@ mod quiet;
 mod random;
 mod reads;
 mod released;
+mod shared_disks;
 mod stops;
 mod suspects;

@@ -31,6 +31,10 @@ pub struct Header {
     pub wants_pulses: bool,
     pub stopping: bool,
     pub disk_full: bool,
+    /// How much of its copies the receiver may have in flight to the sender, in KiB. One frame is always allowed.
+    pub copy_credit: u16,
+    /// How much of this frame's copies is outside every pace, in KiB.
+    pub unpaced: u16,
 }
 
 /// One message about one group.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::{io, ops::Range};
 
 use super::Log;
-use crate::{Error, Result};
+use crate::{Error, Result, segment::Segment};
 
 #[derive(Default)]
 pub struct Overwrites {
@@ -14,12 +14,22 @@ pub struct Overwrites {
     unread: VecDeque<Range<u64>>,
 }
 
+impl Overwrites {
+    pub fn forget(&mut self, segment: &Segment) {
+        self.stamps.remove(&segment.number);
+    }
+}
+
 impl Log {
     /// Finds the segments that another program has written to. [`Log::look_past_damage`] then reads them.
     pub(super) fn look_for_overwrites(&mut self) {
-        let oldest = self.segments.first().map_or(0, |segment| segment.number);
-        self.overwrites.stamps.retain(|number, _| *number >= oldest);
         (0..self.segments.len()).for_each(|place| self.look_for_overwrite(place));
+    }
+
+    /// Each segment but the last, with its stamp as this log left it.
+    pub(super) fn closed_stamps(&self) -> Vec<(Segment, Option<u64>)> {
+        let closed = self.segments.iter().rev().skip(1);
+        closed.map(|segment| (*segment, self.overwrites.stamps.get(&segment.number).copied())).collect()
     }
 
     /// The same for the time when the log was not open. A segment's table is written after its last entry.

@@ -1,20 +1,36 @@
 //! Noticing that files have been deleted or replaced beneath an open log, or that the disk is failing to read them.
 
-use std::io;
+use std::{io, sync::atomic::Ordering::Relaxed};
 
 use super::Log;
 use crate::{Error, Result};
 
-/// One check in this many lists the whole folder.
-const CHECKS_PER_LISTING: u32 = 8;
-
 impl Log {
-    /// Fails for good if the last segment is not as this log left it. A lost or replaced base is written again, and the entries of a
-    /// lost older segment become damaged. It reads no entry, so it may be called every second.
+    /// Fails for good if the last segment is not as this log left it. That is cheap enough to ask every second.
+    ///
+    /// If [`Log::survey`] has raised a doubt, a lost or replaced base is written again, and the entries of a lost older segment
+    /// become damaged.
     pub fn check_files(&mut self) -> Result<()> {
         let checked = self.check_tail().and_then(|()| Ok(self.look_for_lost_files()?));
         self.read_failure.replace(checked.as_ref().err().map(ToString::to_string));
         checked.or_else(|error| self.syncs.check().map_err(|_| error))
+    }
+
+    /// Work for another thread, which looks at every file and reads no entry. The next [`Log::check_files`] judges any that has changed.
+    pub fn survey(&self) -> impl FnOnce() + Send + use<> {
+        let (folder, base, doubts) = (self.folder.clone(), self.base.clone(), self.doubts_files.clone());
+        let (closed, tail) = (self.closed_stamps(), self.segments.last().copied());
+        move || {
+            let is_as_left = tail.is_none_or(|tail| folder.open(&tail.name()).is_ok())
+                && base.is_in_place(&folder)
+                && closed.iter().all(|(segment, stamp)| {
+                    folder
+                        .disk
+                        .change_stamp(&folder.path(&segment.name()))
+                        .is_ok_and(|now| Some(now) == *stamp)
+                });
+            doubts.fetch_or(!is_as_left, Relaxed);
+        }
     }
 
     /// Also called before the last segment is opened again or closed, after which nothing would show that it was replaced.
@@ -33,11 +49,12 @@ impl Log {
     }
 
     fn look_for_lost_files(&mut self) -> io::Result<()> {
-        self.file_checks = self.file_checks.wrapping_add(1);
         if self.read_failure.get_mut().is_some() {
             self.folder.check_disk()?;
         }
-        if self.file_checks % CHECKS_PER_LISTING == 1 && self.is_synced() {
+        // This log writes to the last segment itself, so no job could tell whose write has changed it.
+        self.segments.len().checked_sub(1).into_iter().for_each(|tail| self.look_for_overwrite(tail));
+        if self.is_synced() && self.doubts_files.swap(false, Relaxed) {
             // Its size alone does not show that the disk has become read-only.
             self.segments.last().map(|tail| self.folder.open(&tail.name())).transpose()?;
             let names = self.folder.list()?;

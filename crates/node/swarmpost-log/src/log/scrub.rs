@@ -1,10 +1,10 @@
 //! Finding damage before a reader does, and repairing it from a peer's bytes.
 
-use std::ops::Range;
+use std::{ops::Range, sync::mpsc};
 
 use super::Log;
 use crate::base::{BASE_NAME, Base};
-use crate::folder::SCRUB_NAME;
+use crate::folder::{Folder, SCRUB_NAME};
 use crate::record::{self, HEADER_BYTES};
 use crate::{Entry, Error, Result, Ticket, segment};
 
@@ -12,6 +12,19 @@ use crate::{Entry, Error, Result, Ticket, segment};
 const DAMAGED_ENTRY_BYTES: u64 = 4096;
 /// Damage comes in stretches, so the search for more ends only after this much has none.
 const LOOK_AHEAD_BYTES: u64 = 1024 * 1024;
+
+/// The most entries that one job checks.
+const JOB_ENTRIES_MAX: usize = 4096;
+
+/// What one of the scrub's jobs has found. A job cannot tell damage from a change that overtook it, so it says only what is sound.
+pub struct Findings {
+    /// The entries that are intact, from the first that was asked for.
+    sound: Range<u64>,
+    bytes: u64,
+    max_bytes: u64,
+    /// It is read only at the end of a pass.
+    is_base_whole: bool,
+}
 
 /// One step of the scrub.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -69,27 +82,65 @@ impl Log {
     ///
     /// A pass goes on where it was after the log is opened again.
     pub fn scrub(&mut self, max_bytes: u64) -> Scrubbed {
-        let rest =
-            self.unscrubbed.take().unwrap_or_else(|| self.saved_scrub().unwrap_or(0)..self.last_index + 1);
-        let (next, bytes) = self.check(rest.clone(), max_bytes);
-        let finished = next >= rest.end.min(self.last_index + 1);
+        let rest = self.unscrubbed();
+        let (next, bytes) = self.check(rest, max_bytes);
+        self.scrub_reached(next, bytes, false)
+    }
+
+    /// As [`Log::scrub`], off the node's thread. Run the work, which blocks, and then call [`Log::end_scrub`].
+    pub fn begin_scrub(&mut self, max_bytes: u64) -> impl FnOnce() + Send + use<> {
+        let (rest, folder) = (self.unscrubbed(), self.folder.clone());
+        let reading = self.reading(rest.clone().take(JOB_ENTRIES_MAX));
+        let (sender, findings) = mpsc::sync_channel(1);
+        self.scrubbing = Some(findings);
+        move || {
+            let mut entries = reading.run_within(max_bytes);
+            let count = entries.iter().zip(rest.clone()).take_while(|(entry, index)| entry.index == *index);
+            entries.truncate(count.count());
+            let (sound, bytes) = (rest.start..rest.start + entries.len() as u64, record_bytes(&entries));
+            let is_base_whole = sound.end >= rest.end && is_base_whole(&folder);
+            sender.send(Findings { sound, bytes, max_bytes, is_base_whole }).ok();
+        }
+    }
+
+    /// Takes in what that work found, if it has been run. An entry that it could not read is judged here.
+    pub fn end_scrub(&mut self) -> Option<Scrubbed> {
+        let Findings { sound, bytes, max_bytes, is_base_whole } = self.scrubbing.take()?.try_recv().ok()?;
+        let rest = self.unscrubbed();
+        Some(if rest.start != sound.start {
+            Scrubbed { bytes, finished: false }
+        } else if sound.is_empty() && !rest.is_empty() {
+            self.scrub(max_bytes)
+        } else {
+            self.scrub_reached(sound.end, bytes, is_base_whole)
+        })
+    }
+
+    /// What is left of the present pass, which begins now if none is under way.
+    fn unscrubbed(&mut self) -> Range<u64> {
+        let (first, end) = (self.first_index(), self.last_index + 1);
+        let rest = self.unscrubbed.get_or_insert(self.saved_scrub.unwrap_or(0)..end);
+        rest.start.max(first)..rest.end.min(end)
+    }
+
+    fn scrub_reached(&mut self, next: u64, bytes: u64, is_base_known_whole: bool) -> Scrubbed {
+        let end = self.unscrubbed().end;
+        let finished = next >= end;
         // Losing the place costs only time, so it is not synced, and errors are passed over.
         if finished {
-            if rest.start > 0 {
+            self.saved_scrub = None;
+            if self.unscrubbed.take().is_some_and(|rest| rest.start > 0) {
                 self.folder.remove(SCRUB_NAME).ok();
             }
-            self.scrub_base();
+            if !is_base_known_whole && !is_base_whole(&self.folder) {
+                self.rewrite_base();
+            }
         } else {
-            self.unscrubbed = Some(next..rest.end);
+            self.unscrubbed = Some(next..end);
             let file = self.folder.open(SCRUB_NAME).or_else(|_| self.folder.create(SCRUB_NAME, &[]));
             file.and_then(|file| file.write_at(&record::with_checksum(next.to_le_bytes().into()), 0)).ok();
         }
         Scrubbed { bytes, finished }
-    }
-
-    fn saved_scrub(&self) -> Option<u64> {
-        let bytes = self.folder.read(SCRUB_NAME).ok()??;
-        Some(u64::from_le_bytes(record::without_checksum(&bytes)?.try_into().ok()?))
     }
 
     /// Reads about `max_bytes` of `indexes`. Returns the next index to read, and how much was read.
@@ -100,8 +151,7 @@ impl Log {
             match self.entries(next..end, max_bytes.saturating_sub(bytes)) {
                 Ok(entries) => {
                     next += entries.len() as u64;
-                    bytes +=
-                        entries.iter().map(|entry| (HEADER_BYTES + entry.data.len()) as u64).sum::<u64>();
+                    bytes += record_bytes(&entries);
                 }
                 Err(Error::Damaged(_)) => (next, bytes) = (next + 1, bytes + DAMAGED_ENTRY_BYTES),
                 // The disk is failing as a whole, so the same entry is tried at the next step.
@@ -111,17 +161,24 @@ impl Log {
         (next, bytes)
     }
 
-    fn scrub_base(&mut self) {
-        let is_whole = self.folder.read(BASE_NAME).ok().flatten().is_some_and(|bytes| Base::is_whole(&bytes));
-        if !is_whole {
-            self.rewrite_base();
-        }
-    }
-
     /// If the disk is too full for a new one, whoever finds it wrong again tries again.
     pub(super) fn rewrite_base(&mut self) {
         if self.replace_base(self.base.clone()).is_ok() {
             self.ticket();
         }
     }
+}
+
+/// Where the last pass had got to, if it was cut short.
+pub fn read_place(folder: &Folder) -> Option<u64> {
+    let bytes = folder.read(SCRUB_NAME).ok()??;
+    Some(u64::from_le_bytes(record::without_checksum(&bytes)?.try_into().ok()?))
+}
+
+fn is_base_whole(folder: &Folder) -> bool {
+    folder.read(BASE_NAME).ok().flatten().is_some_and(|bytes| Base::is_whole(&bytes))
+}
+
+fn record_bytes(entries: &[Entry]) -> u64 {
+    entries.iter().map(|entry| (HEADER_BYTES + entry.data.len()) as u64).sum()
 }

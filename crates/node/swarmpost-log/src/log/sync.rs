@@ -1,9 +1,9 @@
 //! Making changes durable: one job at a time, each covering everything written before it began.
 
-use std::{io, mem, sync::Arc};
+use std::{collections::VecDeque, io, mem, sync::Arc};
 
 use bytes::Bytes;
-use swarmpost_disk::File;
+use swarmpost_disk::{File, Pace};
 
 use super::Log;
 use crate::base::{BASE_NAME, Base};
@@ -16,6 +16,8 @@ pub struct Syncs {
     durable: Point,
     running: Option<Point>,
     work: Work,
+    /// Segments that the log no longer needs, oldest first, which no job has been told to delete.
+    discarded: VecDeque<Segment>,
     drafts: u64,
     failed: bool,
     /// Whether a sync or a commit has happened that no record tells of yet.
@@ -37,6 +39,7 @@ struct Work {
     has_new_names: bool,
     base_draft: Option<(String, Arc<dyn File>)>,
     expired: Vec<String>,
+    syncs_deletions: bool,
     tail: Option<Segment>,
 }
 
@@ -45,6 +48,9 @@ impl Log {
     pub fn begin_sync(&mut self) -> Option<Job> {
         if self.syncs.failed || self.syncs.running.is_some() || self.is_synced() {
             return None;
+        }
+        if self.syncs.work.base_draft.is_some() {
+            self.syncs.delete_discarded(Pace::DELETING.step_bytes());
         }
         let (folder, work) = (
             self.folder.clone(),
@@ -75,6 +81,24 @@ impl Log {
         self.syncs.durable = point;
         self.syncs.unrecorded = true;
         Ok(point.ticket)
+    }
+
+    /// Whether segments are left to delete. A compaction's own sync deletes only a few, since mail waits for that sync.
+    pub fn has_discarded(&self) -> bool {
+        !self.syncs.discarded.is_empty()
+    }
+
+    /// Has the next sync delete about `max_bytes` more of them, and returns how much that is.
+    pub fn delete_discarded(&mut self, max_bytes: u64) -> u64 {
+        // The disk does most of the work only when the folder is synced.
+        self.syncs.work.syncs_deletions = true;
+        self.ticket();
+        self.syncs.delete_discarded(max_bytes)
+    }
+
+    /// The latest change.
+    pub fn issued(&self) -> Ticket {
+        self.syncs.issued
     }
 
     /// The latest change that is durable, with all before it.
@@ -155,6 +179,19 @@ impl Syncs {
         self.work.expired.extend(names);
     }
 
+    pub fn discard(&mut self, segment: Segment) {
+        self.discarded.push_back(segment);
+    }
+
+    fn delete_discarded(&mut self, max_bytes: u64) -> u64 {
+        let mut bytes = 0;
+        while let Some(segment) = self.discarded.pop_front_if(|_| bytes < max_bytes) {
+            bytes += u64::from(segment.size_bytes);
+            self.delete_later([segment.name(), segment.table_name()]);
+        }
+        bytes
+    }
+
     pub fn fail(&mut self) -> Error {
         self.failed = true;
         Error::Failed
@@ -178,6 +215,7 @@ impl Work {
             folder.disk.rename(&folder.path(&name), &folder.path(BASE_NAME))?;
             folder.sync()?;
         }
-        self.expired.iter().try_for_each(|name| folder.remove(name))
+        self.expired.iter().try_for_each(|name| folder.remove(name))?;
+        if self.syncs_deletions { folder.sync() } else { Ok(()) }
     }
 }

@@ -244,12 +244,13 @@ impl Log {
         }
     }
 
-    /// Forgets the first `segments` and the patches before `first_index`. The next sync deletes them.
+    /// Forgets the first `segments` and the patches before `first_index`. The next sync begins to delete them.
     fn discard(&mut self, segments: usize, first_index: u64) {
         self.starts.drain(..segments);
-        let names =
-            self.segments.drain(..segments).flat_map(|segment| [segment.name(), segment.table_name()]);
-        self.syncs.delete_later(names);
+        for segment in self.segments.drain(..segments) {
+            self.overwrites.forget(&segment);
+            self.syncs.discard(segment);
+        }
         self.syncs.delete_later(self.patched.extract_if(..first_index, |_| true).map(segment::patch_name));
         self.damaged.get_mut().retain(|index| *index >= first_index);
         self.readers.get_mut().clear();

@@ -2,6 +2,7 @@
 
 use std::ops::{Range, RangeInclusive};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, RwLock};
 use std::{fs, io};
 
@@ -14,7 +15,7 @@ use fjall::config::{BlockSizePolicy, CompressionPolicy, PartitioningPolicy};
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode};
 use swarmpost_disk::{Disk, RealDisk, WRITE_BYTES_MAX};
 
-use super::{BLOCK_BYTES, Index, Obsolete, Row};
+use super::{BLOCK_BYTES, Index, Obsolete, Row, throttle::Throttle};
 
 const CACHE_BYTES: u64 = 16 << 20;
 const OPEN_FILES_MAX: usize = 64;
@@ -22,6 +23,8 @@ const OPEN_FILES_MAX: usize = 64;
 const WRITES_PER_MERGE: u8 = 8;
 const BATCH_ITEMS: usize = 65_536;
 const FILES_FOLDER: &str = "heads";
+/// Fjall keeps its own rows in keyspace 0.
+const TABLES_FOLDER: &str = "keyspaces/1/tables";
 const CHECKPOINT_FILE: &str = "checkpoint";
 const LOCK_IS_SOUND: &str = "no holder of the lock panics";
 
@@ -49,7 +52,11 @@ impl FjallIndex {
             files_folder: format!("{}/{FILES_FOLDER}", name.display()),
             checkpoint_path: format!("{}/{CHECKPOINT_FILE}", name.display()),
             open: RwLock::default(),
-            sweeper: Arc::default(),
+            sweeper: Arc::new(Sweeper {
+                obsolete: Mutex::default(),
+                tables: folder.join(TABLES_FOLDER),
+                is_hurried: Arc::default(),
+            }),
         };
         match index.open_database() {
             Ok(open) => *index.open.write().expect(LOCK_IS_SOUND) = Some(open),
@@ -108,11 +115,24 @@ impl FjallIndex {
         self.shrink()
     }
 
+    /// This waits for a running merge, and readers wait for this.
+    fn close(&self, open: &mut Option<(Keyspace, Database)>) {
+        let was_hurried = self.sweeper.is_hurried.swap(true, Relaxed);
+        *open = None;
+        self.sweeper.is_hurried.store(was_hurried, Relaxed);
+    }
+
     fn reopen(&self) -> io::Result<()> {
         let mut open = self.open.write().expect(LOCK_IS_SOUND);
-        drop(open.take());
+        self.close(&mut open);
         *open = Some(self.open_database().map_err(to_io)?);
         Ok(())
+    }
+}
+
+impl Drop for FjallIndex {
+    fn drop(&mut self) {
+        self.hurry();
     }
 }
 
@@ -140,8 +160,9 @@ impl Index for FjallIndex {
     fn write(&self, rows: &mut dyn Iterator<Item = Row>) -> io::Result<()> {
         self.revive()?;
         let written = self.with(|keyspace| {
-            let mut ingestion = keyspace.start_ingestion()?;
+            let (mut ingestion, mut throttle) = (keyspace.start_ingestion()?, self.sweeper.throttle());
             for (key, value) in rows {
+                throttle.count(key.len() + value.len());
                 ingestion.write(key, value)?;
             }
             ingestion.finish()
@@ -151,7 +172,7 @@ impl Index for FjallIndex {
     }
 
     fn forget(&self, obsolete: Obsolete) {
-        *self.sweeper.0.lock().expect(LOCK_IS_SOUND) = Some(obsolete);
+        *self.sweeper.obsolete.lock().expect(LOCK_IS_SOUND) = Some(obsolete);
     }
 
     fn shrink(&self) -> io::Result<()> {
@@ -161,6 +182,7 @@ impl Index for FjallIndex {
     fn write_file(&self, name: &str, pieces: &mut dyn Iterator<Item = Vec<u8>>) -> io::Result<()> {
         let name = &self.path_of(name);
         let file = self.files.create(name)?;
+        let mut throttle = Throttle::new(self.folder.join(FILES_FOLDER), self.sweeper.is_hurried.clone());
         let (mut buffer, mut offset) = (Vec::new(), 0);
         let mut write = || {
             for piece in &mut *pieces {
@@ -169,6 +191,7 @@ impl Index for FjallIndex {
                     offset += buffer.len() as u64;
                     buffer.clear();
                 }
+                throttle.count(piece.len());
                 buffer.extend(piece);
             }
             file.write_at(&buffer, offset)
@@ -198,14 +221,18 @@ impl Index for FjallIndex {
     }
 
     fn clear(&self) -> io::Result<()> {
-        drop(self.open.write().expect(LOCK_IS_SOUND).take());
-        *self.sweeper.0.lock().expect(LOCK_IS_SOUND) = None;
+        self.close(&mut self.open.write().expect(LOCK_IS_SOUND));
+        *self.sweeper.obsolete.lock().expect(LOCK_IS_SOUND) = None;
         if self.folder.exists() {
             fs::remove_dir_all(&self.folder)?;
         }
         let open = self.open_database().map_err(to_io)?;
         *self.open.write().expect(LOCK_IS_SOUND) = Some(open);
         Ok(())
+    }
+
+    fn hurry(&self) {
+        self.sweeper.is_hurried.store(true, Relaxed);
     }
 
     fn batch_items(&self) -> usize {
@@ -254,9 +281,18 @@ fn to_io(error: fjall::Error) -> io::Error {
     }
 }
 
-/// Hands each merge the rule in force when it starts.
-#[derive(Default)]
-struct Sweeper(Mutex<Option<Obsolete>>);
+/// Hands each merge the rule in force when it starts, and a throttle.
+struct Sweeper {
+    obsolete: Mutex<Option<Obsolete>>,
+    tables: PathBuf,
+    is_hurried: Arc<AtomicBool>,
+}
+
+impl Sweeper {
+    fn throttle(&self) -> Throttle {
+        Throttle::new(self.tables.clone(), self.is_hurried.clone())
+    }
+}
 
 impl Factory for Sweeper {
     fn name(&self) -> &str {
@@ -264,17 +300,19 @@ impl Factory for Sweeper {
     }
 
     fn make_filter(&self, _: &Context) -> Box<dyn CompactionFilter> {
-        Box::new(Sweep(self.0.lock().expect(LOCK_IS_SOUND).clone()))
+        Box::new(Sweep(self.obsolete.lock().expect(LOCK_IS_SOUND).clone(), self.throttle()))
     }
 }
 
-struct Sweep(Option<Obsolete>);
+struct Sweep(Option<Obsolete>, Throttle);
 
 impl CompactionFilter for Sweep {
     fn filter_item(&mut self, item: ItemAccessor<'_>, _: &Context) -> CompactionFilterResult {
+        let value = item.value()?;
+        self.1.count(item.key().len() + value.len());
         // No tombstone is needed: an older value under the same key is obsolete too.
         Ok(match &self.0 {
-            Some(obsolete) if obsolete(item.key(), &item.value()?) => Verdict::Destroy,
+            Some(obsolete) if obsolete(item.key(), &value) => Verdict::Destroy,
             _ => Verdict::Keep,
         })
     }
@@ -295,4 +333,14 @@ fn a_stray_folder_costs_only_a_rebuild() {
         assert_eq!(index.get(&[1]).unwrap().is_some(), stray.is_empty(), "{stray}");
         index.write(&mut row()).unwrap();
     }
+}
+
+#[test]
+fn the_throttle_watches_the_folder_in_which_tables_are_written() {
+    let root = tempfile::tempdir().unwrap();
+    let index = FjallIndex::open(&root.path().join("index")).unwrap();
+    let tables = || fs::read_dir(&index.sweeper.tables).unwrap().count();
+    assert_eq!(tables(), 0);
+    index.write(&mut [(vec![1], vec![2])].into_iter()).unwrap();
+    assert_eq!(tables(), 1);
 }

@@ -2,6 +2,7 @@
 
 mod fjall;
 mod memory;
+mod throttle;
 
 use std::{
     io,
@@ -54,6 +55,8 @@ pub trait Index: Send + Sync {
     fn read_checkpoint(&self) -> io::Result<Option<Vec<u8>>>;
     /// Drops every row and file, even if the index is damaged. Blocks.
     fn clear(&self) -> io::Result<()>;
+    /// The process is about to end, so writes need no longer leave the disk to others.
+    fn hurry(&self) {}
     /// How many items are worth one write.
     fn batch_items(&self) -> usize;
 }

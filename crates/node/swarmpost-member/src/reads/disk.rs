@@ -61,10 +61,6 @@ impl DiskQueue {
         !self.waiting.main.order.is_empty() || !self.waiting.bulk.order.is_empty()
     }
 
-    pub fn is_in_use(&self) -> bool {
-        self.is_wanted() || !self.running.is_empty()
-    }
-
     pub fn has_room(&self, is_syncing: bool) -> bool {
         self.running.len() < if is_syncing { JOBS_BESIDE_FSYNC_MAX } else { JOBS_MAX }
     }

@@ -253,7 +253,6 @@ impl Reads {
         {
             spent += TURN_BYTES + self.take_turn(cx, shards, totals, key, true);
         }
-        shards.replicas.set_readers_wait(self.disk.is_in_use());
         self.has_disk_turns = self.disk.is_wanted() && self.disk.has_room(is_syncing);
         while self.blocked.len() > BLOCKED_MAX
             && let Some((_, key)) = self.blocked.pop_first()

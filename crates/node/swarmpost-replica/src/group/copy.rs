@@ -18,8 +18,8 @@ use crate::node::Node;
 use crate::rule::Standing;
 use crate::wire::{Append, Body, Position, SnapshotPart};
 
-/// The most unacknowledged bytes in all copies to one node.
-const WINDOW_BYTES: usize = 4 * 1024 * 1024;
+/// The most unacknowledged bytes in all copies to one node, whatever credit it grants.
+pub const WINDOW_BYTES: usize = 4 * 1024 * 1024;
 /// What an entry takes in a frame besides its data, or more.
 const ENTRY_FRAMING_BYTES: i64 = 80;
 const SNAPSHOT_PART_BYTES: usize = 1024 * 1024;
@@ -29,6 +29,8 @@ const READ_ENTRIES_MAX: usize = 4096;
 const STALL: Duration = Duration::from_secs(3);
 /// A snapshot that keeps stalling may not fit on the member's disk. The rest between offers doubles up to this.
 const SNAPSHOT_REST_MAX: Duration = Duration::from_secs(30);
+/// Once a group has committed nothing for this long, a voter's copy may be what its mail is waiting for.
+const STANDSTILL: Duration = Duration::from_millis(500);
 
 /// One member's copy.
 pub struct Copying {
@@ -45,6 +47,8 @@ pub struct Copying {
     has_begun: bool,
     /// What may be sent beyond the pace, because the log has grown by as much. It may be overdrawn by one frame.
     unpaced_bytes: i64,
+    /// Twice what the log has grown by, less what has been sent. So much waits for neither disk's pace.
+    owed_bytes: usize,
     /// The first index that a job is reading, and where its entries will come.
     reading: Option<(u64, mpsc::Receiver<Vec<Entry>>)>,
 }
@@ -65,6 +69,8 @@ enum Stage {
 pub struct Allowance {
     /// For new members. It may be overdrawn by one frame.
     pub paced_bytes: i64,
+    /// Whether this node's own disk needs a rest from them.
+    pub is_resting: bool,
     pub in_flight: BTreeMap<NodeId, usize>,
     /// Turns at the disk: for voters that were only away, and for new members.
     pub turns: [Turn; 2],
@@ -88,6 +94,8 @@ impl Copying {
     pub fn allow_for(&mut self, new_bytes: usize) {
         self.unpaced_bytes =
             (self.unpaced_bytes + new_bytes as i64 + ENTRY_FRAMING_BYTES).min(WINDOW_BYTES as i64);
+        self.owed_bytes =
+            (self.owed_bytes + 2 * (new_bytes + ENTRY_FRAMING_BYTES as usize)).min(WINDOW_BYTES);
     }
 
     fn enter(&mut self, stage: Stage) {
@@ -161,6 +169,7 @@ impl ShardCopy {
                 rests_until: Moment::default(),
                 has_begun: false,
                 unpaced_bytes: 0,
+                owed_bytes: 0,
                 reading: None,
             });
         }
@@ -230,9 +239,17 @@ impl ShardCopy {
             let Some(standing) = self.answering(node, node.now, id) else { continue };
             // A voter that was only away is needed for the quorum, and has missed little.
             let is_paced = !self.membership.votes(id) || matches!(standing, Standing::Refilling(_));
-            while allowance.in_flight.get(&id).is_none_or(|bytes| *bytes < WINDOW_BYTES) {
-                let is_free = self.copy_mut(id).is_some_and(|copy| copy.unpaced_bytes > 0);
-                if is_paced && !is_free && allowance.paced_bytes <= 0 {
+            let is_awaited = !is_paced && node.now - self.advanced_at >= STANDSTILL;
+            let credit = node.peers.copy_credit_of(node.now, id).clamp(1, WINDOW_BYTES);
+            while let Some(&mut Copying { unpaced_bytes, owed_bytes, .. }) = self.copy_mut(id) {
+                let (is_free, is_urgent) = (unpaced_bytes > 0, is_awaited || owed_bytes >= APPEND_BYTES_MAX);
+                let window = if is_urgent { WINDOW_BYTES } else { credit };
+                if allowance.in_flight.get(&id).is_some_and(|bytes| *bytes >= window) {
+                    break;
+                }
+                if is_paced
+                    && ((allowance.paced_bytes <= 0 && !is_free) || (allowance.is_resting && !is_urgent))
+                {
                     is_held_back = true;
                     break;
                 }
@@ -242,10 +259,13 @@ impl ShardCopy {
                     break;
                 };
                 *allowance.in_flight.entry(id).or_default() += bytes;
-                match self.copy_mut(id) {
-                    Some(copy) if is_free => copy.unpaced_bytes -= bytes as i64,
-                    _ if is_paced => allowance.paced_bytes -= bytes as i64,
-                    _ => {}
+                node.peers.exempt(id, if is_urgent { bytes } else { 0 });
+                if let Some(copy) = self.copy_mut(id) {
+                    copy.owed_bytes = owed_bytes.saturating_sub(bytes);
+                    copy.unpaced_bytes -= if is_free { bytes as i64 } else { 0 };
+                }
+                if is_paced && !is_free {
+                    allowance.paced_bytes -= bytes as i64;
                 }
                 node.totals.copied_bytes += bytes as u64;
             }

@@ -489,6 +489,11 @@ impl ShardCopy {
         self.survive(result);
     }
 
+    /// See [`Log::delete_discarded`].
+    pub fn delete_discarded(&mut self, bytes_max: u64) -> u64 {
+        self.raft.mut_store().log.delete_discarded(bytes_max)
+    }
+
     /// Whether a change to the log was made. A full disk leaves the log as it was; any other failure ends the copy.
     pub(super) fn survive<T>(&mut self, result: swarmpost_log::Result<T>) -> bool {
         match &result {

@@ -48,6 +48,12 @@ impl Repair {
     pub fn forget(&mut self, peer: NodeId) {
         self.lacked.remove(&peer);
     }
+
+    fn note_scrubbed(&mut self, scrubbed: &Scrubbed) {
+        if let Some((_, passes)) = &mut self.stalled {
+            *passes = passes.saturating_add(scrubbed.finished.into());
+        }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -60,12 +66,12 @@ struct Damage {
 }
 
 impl ShardCopy {
-    pub fn scrub(&mut self, bytes_max: u64) -> Scrubbed {
-        let scrubbed = self.raft.mut_store().log.scrub(bytes_max);
-        if let Some((_, passes)) = &mut self.repair.stalled {
-            *passes = passes.saturating_add(scrubbed.finished.into());
-        }
-        scrubbed
+    pub fn begin_scrub(&mut self, bytes_max: u64) -> impl FnOnce() + Send + use<> {
+        self.raft.mut_store().log.begin_scrub(bytes_max)
+    }
+
+    pub fn end_scrub(&mut self) -> Option<Scrubbed> {
+        self.raft.mut_store().log.end_scrub().inspect(|scrubbed| self.repair.note_scrubbed(scrubbed))
     }
 
     pub fn check_files(&mut self) {
@@ -193,7 +199,9 @@ impl ShardCopy {
         }
         self.repair.stalled.get_or_insert((node.now, 0));
         if self.is_stopped_by_damage(node, node.now) && !self.knows_all_damage() {
-            node.totals.scrubbed_bytes += self.scrub(SEARCH_STEP_BYTES).bytes;
+            let scrubbed = self.raft.mut_store().log.scrub(SEARCH_STEP_BYTES);
+            self.repair.note_scrubbed(&scrubbed);
+            node.totals.scrubbed_bytes += scrubbed.bytes;
         }
         if let Some(index) = damaged
             .iter()

@@ -11,6 +11,7 @@ use swarmpost_service::{Action, Event, Job, JobId};
 use swarmpost_wire::peer::{Channel, PeerFrame};
 use swarmpost_wire::report::{CopyHealth, ShardReport};
 
+use super::cheap_disk::Meter;
 use crate::rule::Standing;
 use crate::wire::{self, Body, Header, Note};
 use crate::{Entry, Freshness, GroupId, Io, KIND_DATA, Lead, Plan, ProposeError, Replicas, Settings, Topics};
@@ -81,6 +82,10 @@ pub struct Cluster {
     history: u64,
     /// Whether every jump of the term is by the same amount, in nodes that start from now on.
     pub jumps_alike: bool,
+    /// Of nodes that start from now on.
+    pub segment_bytes: u32,
+    /// When the queue of the cheap disk, which machines with a meter share, will be empty.
+    cheap_disk_free_at: Moment,
     voters_min: usize,
     ballast_bytes_max: u64,
     filter: Option<Filter>,
@@ -95,6 +100,10 @@ pub struct Machine {
     pub runtime: MemoryDisk,
     pub replicas: Option<Replicas>,
     pub sync_time: Duration,
+    /// While this is on, the machine waits for the cheap disk, and not for `sync_time`.
+    pub meter: Meter,
+    /// Its thread is waiting for that disk until then.
+    blocked_until: Moment,
     pub applied: BTreeMap<GroupId, u64>,
     /// Whether the process notes its stop, once it has handed over.
     pub stops_cleanly: bool,
@@ -112,6 +121,8 @@ pub struct Machine {
 enum Pending {
     Event(Event),
     Job(JobId, Job),
+    /// A job that has these operations left to wait for, the last first.
+    Waiting(Vec<Duration>, Event),
 }
 
 impl Cluster {
@@ -138,6 +149,8 @@ impl Cluster {
             has_topics: false,
             sent_bytes: BTreeMap::new(),
             sent_notes: 0,
+            segment_bytes: 64 * 1024,
+            cheap_disk_free_at: Moment::default(),
             voters_min,
             jumps_alike: false,
             ballast_bytes_max: 0,
@@ -233,7 +246,7 @@ impl Cluster {
                 voters_min: self.voters_min,
                 reserve_bytes: 4096,
                 ballast_bytes_max: self.ballast_bytes_max,
-                segment_bytes: 64 * 1024,
+                segment_bytes: self.segment_bytes,
                 ..Settings::new(NodeId(id % TWIN), self.network)
             };
             if self.jumps_alike {
@@ -244,7 +257,13 @@ impl Cluster {
             assert!(machine.replicas.is_none());
             machine.life += 1;
             machine.replicas = Some(
-                Replicas::open(settings, machine.data.shared(), machine.runtime.shared(), random).unwrap(),
+                Replicas::open(
+                    settings,
+                    machine.meter.wrap(machine.data.shared()),
+                    machine.runtime.shared(),
+                    random,
+                )
+                .unwrap(),
             );
             self.tell_others(id, Event::PeerUp);
         }
@@ -585,8 +604,10 @@ impl Cluster {
                 .machines
                 .iter()
                 .filter(|(_, machine)| machine.replicas.is_some() && machine.paused.is_none());
-            let (wake, id) =
-                awake.map(|(id, machine)| (machine.wake, *id)).min().unwrap_or((Moment(u64::MAX), 0));
+            let (wake, id) = awake
+                .map(|(id, machine)| (machine.wake.max(machine.blocked_until), *id))
+                .min()
+                .unwrap_or((Moment(u64::MAX), 0));
             let next_event = self.queue.first_key_value().map_or(Moment(u64::MAX), |((at, _), _)| *at);
             self.now = self.now.max(wake.min(next_event).min(end));
             if next_event <= self.now {
@@ -605,12 +626,30 @@ impl Cluster {
         if machine.life != life || machine.replicas.is_none() {
             return;
         }
-        let event = match (&mut machine.paused, pending) {
+        let blocked_until = machine.blocked_until;
+        if blocked_until > self.now && matches!(pending, Pending::Event(_)) {
+            return self.enqueue(blocked_until - self.now, id, life, pending);
+        }
+        let event = match (&mut self.machine(id).paused, pending) {
             (Some(backlog), pending) => return backlog.push(pending),
             (None, Pending::Event(event)) => event,
             (None, Pending::Job(job, work)) => Event::JobDone(job, work()),
+            (None, Pending::Waiting(mut costs, event)) => {
+                return match costs.pop().map(|cost| self.use_cheap_disk(cost)) {
+                    Some(done_at) => {
+                        self.enqueue(done_at - self.now, id, life, Pending::Waiting(costs, event))
+                    }
+                    None => self.enqueue(Duration::ZERO, id, life, Pending::Event(event)),
+                };
+            }
         };
         self.act(id, |replicas, now| replicas.handle(now, event));
+    }
+
+    /// Joins its queue, and returns when the operation will be over.
+    fn use_cheap_disk(&mut self, cost: Duration) -> Moment {
+        self.cheap_disk_free_at = self.cheap_disk_free_at.max(self.now) + cost;
+        self.cheap_disk_free_at
     }
 
     fn flush(&mut self, id: u32) {
@@ -629,9 +668,17 @@ impl Cluster {
             replicas.close(&mut io);
         }
         machine.last_job = last_job.0;
-        let (life, sync_time) = (machine.life, machine.sync_time);
+        let (life, sync_time, meter) = (machine.life, machine.sync_time, machine.meter.clone());
+        for cost in meter.take_costs() {
+            self.machine(id).blocked_until = self.use_cheap_disk(cost);
+        }
         for action in out {
             match action {
+                Action::Job(job, work) if meter.is_on() => {
+                    let (event, mut costs) = (Event::JobDone(job, work()), meter.take_costs());
+                    costs.reverse();
+                    self.enqueue(Duration::ZERO, id, life, Pending::Waiting(costs, event));
+                }
                 Action::Job(job, work) => self.enqueue(sync_time, id, life, Pending::Job(job, work)),
                 Action::Send(to, channel, PeerFrame::Replica(frame)) => {
                     for to in [to.0, to.0.saturating_add(TWIN)] {
