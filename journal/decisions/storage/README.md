@@ -7,6 +7,7 @@
 - [The phases of an accepted loss](sealed-logs.md)
 - [The Raft library, and how much of it is used](raft-library.md)
 - [The store](store.md)
+- [Mail comes first on a shared disk](shared-disks.md)
 - [The index: sorted batches, and no trust](index.md)
 - [Counting members whose disks may be old](suspects.md)
 - [Whose disk it is, and which process speaks](fencing.md)

@@ -1,0 +1,87 @@
+# Mail comes first on a shared disk
+
+## Problem
+The sizing guide lets ten members share a host, and named no speed for its disk. Every fleet run gave each node a disk of its own. A trial with one emulated disk of 300 operations and 12 MB/s for ten
+showed a collapse (N4030): the scrubs alone took the p99 send to 15 to 28 s. With the scrub cut, a refill still took it to six times the calm one, because five senders could have 20 MiB in flight, which is 1.7 s of that disk.
+
+## What the disk can give
+Ten passes of 27 GB in two days need 1.56 MB/s: 13% of the disk, or 156 kB/s for each member. A refill at half its rate needs 50%. Mail took 23% in the first trial, in which the index's I/O was free.
+That makes 86% with no sync counted for the refill, so both fit only just. At the peak, mail alone took 89%, and neither fits.
+
+## The design
+`Pace`, in `swarmpost-disk`, is the one rule. Work goes in steps, and times each with its wait in the queue. A step in time lets the next grow, a late one shrinks it, and if the smallest is late the work rests for a multiple of the lateness.
+[Replication](../../../docs/design/replication.md#mail-comes-first-at-the-disk) has the figures.
+
+- **The scrub and the survey of files are jobs that judge nothing,** like readers' jobs. What they cannot read, or find changed, the thread looks at again by the old rules. The survey was 3,300 calls on the thread every 8 s at full depth.
+- **A copy's frames wait at the receiver.** Frames on that connection could always be late, so holding them needs no new rule for safety. Credit alone cannot go below one frame for each of five senders, and its rate depends on the round trip. Credit is kept to keep the wait short.
+- **Deletions stay in the log's own sync job.** A job of their own could outlive the log, and delete a successor's file of the same name.
+- **Fjall has no throttle,** but it calls our filter for each row of a merge. The filter syncs the growing tables after each step, and sleeps.
+
+It removed `set_readers_wait` and its two fixed rests: a node's own readers now slow the work just as a neighbour's do. It costs two fields in each replica frame, a job every 6 s, and syncs of the files of heads.
+
+## Real processes
+`journal/experiments/shared-disk.py` ran `scenarios/shared-disk.toml`: 60 members on six disks, release builds, a quiet machine of 32 cores, old and new in turn with a new seed for each pair. Old is `492bff48` with the lab's new key. Waits are of sends up to 1,000 bytes.
+
+| new | seed 4711 | 4712 | 4713 | target |
+|---|---|---|---|---|
+| send while scrubbing: median; p99, s | 0.16; 0.35 | 0.15; 0.31 | 0.12; 0.28 | 0.5: met |
+| send during refills: median; p99, s | 0.17; 0.35 | 0.16; 0.30 | 0.14; 0.24 | 1.5 times calm: met |
+| each of four refills, MB/s | 2.2 to 3.6 | 2.9 to 3.8 | 3.9 to 4.0 | 6: **missed** |
+| scrub: median member; slowest, kB/s | 149; 101 | 139; 81 | 143; 66 | 156: **missed**, at 2.1 to 2.2 days, and 4.7 at worst |
+
+Every check passed in these three. **The old version gave no figures:** all three runs were cut off at the limit of 175 s, where the new took 136 at most, and the script prints only at the end. Its only figures on real processes are the first trial's, above.
+
+| one refill on a fast disk, MB/s | 4711 | 4712 | 4713 |
+|---|---|---|---|
+| old | 222 | 230 | 273 |
+| new | 212 | 265 | 283 |
+
+Those refills last about a second, so they show no large loss, and nothing finer.
+
+The misses are not fully explained. A refill's time includes about 1.5 s of the member's start, and the four overlap, at times on one disk. The lab also charges the index's reads, and the traffic is skewed, so the disks are probably
+busier than the model's. Their use was not recorded. With five members on a disk, one refill ran at a steady 7.3 MB/s. The p99 has room to spare, so the next trial is 80 ms for a copy's step and a factor of 24 for the scrub, with the disks' use counted.
+
+## Each change alone
+These are from the deterministic model in `swarmpost-replica`'s `tests/shared_disks.rs`. A wait is the leader's alone, with no onion, and is 41 ms at p99 when nothing else runs. Each p99 is of a few hundred sends, so it is nearly the worst.
+
+| p99, ms, and rate | ten scrubs | one refill | five at once | ten senders |
+|---|---|---|---|---|
+| old | 1,332; 300 kB/s or more | a neighbour refused a send | 5,018; 7.3 MB/s | 1,030; 7.1 MB/s |
+| **all** | 41; 239 kB/s | 118; 7.1 MB/s | 199; 5.3 | 206; 6.7 |
+| scrub as a job, with no rest | 165 | 179; 6.9 | 312; 5.0 | 264; 4.1 |
+| without the receiver's queue and credit | 41 | refused | refused | 206; 6.7 |
+| without credit | 41 | 105; 7.0 | 199; 5.8 | 206; 6.7 |
+| without the sender's rest | 41 | 118; 7.1 | 199; 5.3 | 261; 8.5 |
+| the receiver's steps never grow | 41 | 80; 6.5 | 261; 5.9 | 206; 6.7 |
+
+So most of the scrub's gain comes from leaving the thread, and the copy's from the receiver's queue. Credit gains nothing here, but without it a voter that mail awaits took over 3 s to return.
+Without paced deletion a send waited for every file of an expiry. **The throttle of the index and the survey were not measured.**
+
+## Rules that lost
+Three seeds each, in that model. The scrub's factor was 32, and a copy's 8 unless the row names one.
+
+| rule for copies | one refill: MB/s; p99, ms | five: MB/s; p99 |
+|---|---|---|
+| **late after 50 ms, factor 4** | 6.9 to 7.2; 104 to 127 | 5.3 to 5.8; 199 to 335 |
+| no rest | 7.6 to 7.7; 101 to 116 | 6.8 to 7.0; 304 to 394 |
+| factor 8 | 6.1 to 7.0; 93 to 115 | 4.6 to 5.3; 199 to 335 |
+| factor 16 | 5.1 to 6.1; 92 to 111 | 4.0 to 4.9; 199 to 335 |
+| late after 25 ms | 3.3 to 3.6; 53 to 59 | 4.1 to 4.8; 199 to 335 |
+| late after 100 ms | 7.4 to 7.8; 155 to 199 | 4.8 to 6.0; 238 to 335 |
+| late after 200 ms | 8.4 to 8.5; 380 to 404 | 5.8 to 6.3; 393 to 437 |
+| always rest as long as the step took | 4.4; 52 to 72 | 6.2 to 6.5; 248 to 335 |
+| rest by the square of the time | 6.3 to 6.4; 84 to 145 | 4.9 to 5.6; 238 to 335 |
+| rests averaged over four steps | 6.7 to 6.9; 89 to 104 | 5.6 to 5.9; 231 to 297 |
+| rests drawn at random, by half either way | 6.4 to 7.5; 91 to 116 | 4.6 to 5.8; 188 to 301 |
+
+For the scrub, the first proposal was to rest 50 times as long as each read. That gave the slowest member 53 to 84 kB/s. Resting 40 times the lateness beyond 5 ms gave 160 to 200, and 32 times 239 to 247.
+The trial's switches are in `journal/experiments/shared-disks-rules.patch`.
+
+## Wrong guesses
+- **That neighbours resting in step caused the high p99 of many copies.** Averaging and jitter changed nothing that three seeds could show. The worst waits barely move with any rule, so they probably come from the common start, before any step has been timed.
+- **That exempting a log's growth from the pace was enough.** With every fsync at 200 ms, each exempt frame began a new rest, and the backlog never moved. A copy is now owed twice the growth, so it always gains.
+- **That the model's rates would carry over.** Real processes got about half of them.
+
+## Still open
+- The search beyond known damage, and the check each second that a log's last segment is there, still run on the thread. Checkpoints, and the deletion of a whole shard that has moved, are not paced.
+- The rule cannot tell a disk that is slow to answer from one that is busy. With every fsync at 200 ms, a refill gets about 0.3 MB/s by arithmetic, or twice the log's growth.
