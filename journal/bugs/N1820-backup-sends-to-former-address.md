@@ -1,6 +1,6 @@
 # N1820: a restored backup sent to a name's former address
 
-Status: partly fixed
+Status: fixed, since [a name is written once](../decisions/device/a-name-is-written-once.md). The checks below are gone.
 
 - **Found by:** the testers of devices and of connectors (both models), apart.
 - **How it showed:** After `restore --backup`, `send NAME` exited with 0, and whoever had the name when the backup was made got the mail.

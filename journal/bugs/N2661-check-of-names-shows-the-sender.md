@@ -1,6 +1,6 @@
 # N2661: a check of names showed a storage node who was sending
 
-Status: partly fixed
+Status: fixed, since [a name is written once](../decisions/device/a-name-is-written-once.md). The checks below are gone.
 
 **Found by** a developer (a model), in the code, and measured in the simulator.
 
@@ -16,7 +16,7 @@ The first row is this tree without the check, and not the release's own program.
 
 **Cause.** [N1820](N1820-backup-sends-to-former-address.md)'s fix read the list just before the mail left. The random delay of up to 2.5 s hides nothing on a quiet swarm.
 
-**Fix.** A device that takes a name from somebody makes a small record, the [flag](../../docs/protocol/account.md#flags) of that name and person. A sender asks only whether the flag exists. Its mailbox serves nothing else, so it does not point to the worker.
+**Fix.** A device that takes a name from somebody makes a small record, the **flag** of that name and person. A sender asks only whether the flag exists. Its mailbox serves nothing else, so it does not point to the worker.
 A follower's routine read of the list also has a timer now. It used to wait until something woke the device, such as a send.
 
 **Not built.** Reading at another member would beat this trial and not a node, since every member sees the send committed. Skipping the check for the list's own swarm brings N1820 back, on a small network for all mail. A mirror may lag, and a network with one swarm has none elsewhere.

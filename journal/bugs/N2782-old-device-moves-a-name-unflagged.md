@@ -1,6 +1,6 @@
 # N2782: a name that a newly added device on 0.5.0 moved raised no flag
 
-Status: partly fixed
+Status: fixed, since [a name is written once](../decisions/device/a-name-is-written-once.md). The checks below are gone.
 
 **Found by** the tester of the workers' fixes (a model). [N2661](N2661-check-of-names-shows-the-sender.md)'s fix caused it.
 

@@ -1,6 +1,6 @@
 # N2901: a restore of every node loses a name's move
 
-Status: open
+Status: fixed, since [a name is written once](../decisions/device/a-name-is-written-once.md). The checks below are gone.
 
 **Found by** a developer (a model), in the simulator.
 

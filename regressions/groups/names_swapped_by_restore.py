@@ -1,16 +1,17 @@
 """A name that a worker uses never goes to another's group, also after `restore`. Promises: W24, W26.
 
-A colleague's group is called "clinic". The worker renames a group of their own to "clinic", or with --contact gives a person that
+A colleague's group is called "clinic". On 0.6.0 the worker renames a group of their own to "clinic", or with --contact gives a person that
 name, so the colleague's becomes "clinic-2". They restore from the phrase, and send to "clinic". Exit 2 is a right answer too.
 Control: they send from the old device.
 """
 
 import sys
 
-from local_network import CONTROL, Worker, group, need, up, verdict
+from local_network import CONTROL, Worker, group, need, verdict
+from releases import up_old, upgrade
 from teams import change, sync
 
-up()
+up_old()
 colleague, worker, outsider, confidant = (Worker() for _ in range(4))
 group("clinic", colleague, [worker, outsider])
 sync(worker)
@@ -23,6 +24,7 @@ need(worker.send("clinic", "before"), "the first message was not saved")
 sync(worker)
 need("before" in confidant.fetch() and "before" not in outsider.fetch(), "the name did not work on the old device")
 
+upgrade()
 device = worker if CONTROL else worker.restored()
 sync(device, device)
 code = device("send", "clinic", "confidential", "--wait").code

@@ -16,9 +16,8 @@ need(len(kept) == 1, "not two swarms")
 def prepare(_: int) -> tuple[Worker, Worker, str]:
     worker, other = Worker(), Worker()
     worker("contact", "add", "Jonas", other.address).must()
-    other("group", "create", "team", worker.address, "--wait").must()
-    worker("sync").must()
-    worker("group", "create", "team", "--wait").must()  # Jonas's is now `team-2`.
+    worker("group", "create", "team", "--wait").must()
+    other("group", "create", "team", worker.address, "--wait").must()  # The worker calls it `team-2`.
     for command in "sync", "drop":  # Fourteen days take the invitations too.
         worker(command).must()
     groups = worker("group", "list").must().lines("group")

@@ -166,8 +166,8 @@ pub async fn group(session: &Session, command: GroupCommand) -> anyhow::Result<(
             (it.group, GroupChange::Cancel, "Gave up the held changes to", it.delivery)
         }
     };
-    if matches!(change, GroupChange::Leave | GroupChange::Close) {
-        super::people::check_name(&client, &name, delivery.limit()).await?;
+    if matches!(change, GroupChange::Leave | GroupChange::Close) && !client.call(ask::AreNamesSettled {})? {
+        super::people::read_list(&client, delivery.limit()).await?;
     }
     let request = ask::ChangeGroup { group: Who::Named(name.clone()), change };
     let mut queued = client.call(request.clone());

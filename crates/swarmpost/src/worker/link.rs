@@ -18,7 +18,6 @@ use crate::{exit::Exit, output::Output};
 
 /// What a device says that was restored after a loss.
 pub const NO_GROUPS: &str = "the network has had a loss, and this device has found no groups. If you had any, each comes back when one of its admins, or another device of yours, connects";
-const UNLISTED_MOVE: &str = "the network has not saved a name that you removed or moved, so your other devices may still send to its former owner. Sync again, or make the same change on them";
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 /// More than retries and keep-alives bring in, so that a map on a slow link counts as progress and they do not.
@@ -210,7 +209,6 @@ pub async fn sync(session: &Session, patience: Patience) -> anyhow::Result<()> {
             count(unqueued, "message")
         ))),
         0 if client.call(ask::TakeLostList { in_fetch: false })? => Err(Exit::Refused.because(NO_GROUPS)),
-        0 if client.call(ask::HasUnlistedMove {})? => Err(Exit::Unknown.because(UNLISTED_MOVE)),
         0 => super::devices::report_enrolment(&client, output),
         left => {
             Err(exit.because(format!("{} not saved; `swarmpost outbox` says why", count(left, "message"))))

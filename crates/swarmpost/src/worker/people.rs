@@ -5,17 +5,17 @@ use std::time::Duration;
 use clap::{Args, Subcommand};
 use serde_json::json;
 use swarmpost_client::requests as ask;
-use swarmpost_client::social::{Conversation, Membership, NAME_MOVED};
+use swarmpost_client::social::{Conversation, Membership};
 use swarmpost_client::{Address, Error, Handle, Row};
 
 use super::{send::BRIEF_WAIT, session::Session, words};
-use crate::{exit::Exit, output::Output};
+use crate::output::Output;
 
 const HISTORY_MESSAGES: u32 = 50;
 
 #[derive(Subcommand)]
 pub enum ContactCommand {
-    /// Give an address a name, which then works wherever an address does
+    /// Give an address a name, which then works wherever an address does, and is never anybody else's
     Add {
         name: String,
         /// Spaces in it do not matter
@@ -47,32 +47,21 @@ pub struct History {
     waiting: bool,
 }
 
-/// Fails if another device has moved a name. A device that cannot find out within `limit` goes by what it knows.
-pub async fn check_name(client: &Handle, name: &str, limit: Duration) -> anyhow::Result<()> {
-    if limit.is_zero() {
-        return Ok(());
-    }
-    // The command itself says what is wrong with a name.
-    let Ok(key) = client.call(ask::CheckName { name: name.to_owned() }) else { return Ok(()) };
-    let checked = || Ok::<_, Error>(client.call(ask::IsNameChecked { key })?.then_some(()));
-    if checked()?.is_none() {
+/// See [`ask::ReadListFirst`]. A device that cannot read it within `limit` goes by what it knows.
+pub async fn read_list(client: &Handle, limit: Duration) -> Result<(), Error> {
+    if !limit.is_zero() && client.call(ask::ReadListFirst {})? {
         client.set_online(true);
-        _ = tokio::time::timeout(limit, client.until(checked)).await;
+        let is_read = || Ok::<_, Error>(client.call(ask::IsListRead {})?.then_some(()));
+        _ = tokio::time::timeout(limit, client.until(is_read)).await;
         client.clone().close().await;
     }
-    match client.call(ask::LookUp { name: name.to_owned() }) {
-        Ok(owner) if owner == key => Ok(()),
-        Ok(_) | Err(Error::Input(_)) => {
-            Err(Exit::BadInput.because(format!("nothing was changed, since {NAME_MOVED}")))
-        }
-        Err(error) => Err(error.into()),
-    }
+    Ok(())
 }
 
 pub async fn contact(session: &Session, command: ContactCommand) -> anyhow::Result<()> {
     let (client, output) = (session.offline()?, session.output);
-    if let ContactCommand::Block { person } | ContactCommand::Unblock { person } = &command {
-        check_name(&client, person, BRIEF_WAIT).await?;
+    if let ContactCommand::Block { .. } | ContactCommand::Unblock { .. } = &command {
+        read_list(&client, BRIEF_WAIT).await?;
     }
     let changed = |person: &str, done: &str, key: Address| {
         let ask::Person { name, address, .. } = client.call(ask::GetPerson { key })?;

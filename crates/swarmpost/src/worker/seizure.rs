@@ -36,7 +36,7 @@ fn parse_seconds(text: &str) -> Result<u32, &'static str> {
 pub async fn timer(session: &Session, given: Timer) -> anyhow::Result<()> {
     let client = session.offline()?;
     if given.time.is_some() {
-        super::people::check_name(&client, &given.who, super::send::BRIEF_WAIT).await?;
+        super::people::read_list(&client, super::send::BRIEF_WAIT).await?;
     }
     let conversation = match given.time {
         Some(_) => client.call(ask::LookUpCurrent { name: given.who })?,

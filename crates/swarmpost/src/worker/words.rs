@@ -30,7 +30,7 @@ pub fn message(line: &Line, path: Option<&str>) -> String {
         Kind::Receipt => "  (a receipt)",
     };
     heading.extend(line.disappears_after.map(|seconds| format!("  (disappears after {})", period(seconds))));
-    heading += if line.urgent { "  URGENT" } else { "" };
+    heading += if line.urgent && !line.superseded { "  URGENT" } else { "" };
     heading += if line.superseded { "  SUPERSEDED: this order no longer stands" } else { "" };
     let file = line.file.as_ref().map(|file| {
         let place = match (file.state, path, file.expires_at) {

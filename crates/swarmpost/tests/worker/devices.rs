@@ -124,16 +124,18 @@ fn nothing_goes_by_a_backups_name_until_the_list_has_been_read() {
     laptop.ok(&["group", "create", "crew", "Bob", "--wait"]);
     laptop.ok(&["backup", &backup]);
     laptop.ok(&["contact", "remove", "Bob"]);
-    laptop.ok(&["contact", "add", "Bob", &bob.address]);
+    laptop.ok(&["contact", "add", "Bob 2", &bob.address]);
     laptop.ok(&["sync"]);
     assert_eq!(new.run_with_input(&["restore", "--backup", &backup], laptop.ok(&["phrase"])).code, 0);
     new.fails(&["send", "Bob", "route", "--wait"], 2, "sync first");
     new.fails(&["group", "create", "team", "Bob"], 2, "sync first");
     new.fails(&["group", "leave", "crew", "--close"], 2, "sync first");
-    new.fails(&["timer", "Bob", "1h"], 2, "sync first");
     new.fails(&["delete", "--conversation", "Bob"], 2, "sync first");
+    // It reads the list first.
+    new.fails(&["timer", "Bob", "1h"], 2, "no contact or group");
     new.ok(&["sync"]);
-    new.send("Bob", "route");
+    new.fails(&["send", "Bob", "route"], 2, "Bob");
+    new.send("Bob 2", "route");
     assert_eq!([former.fetch(), bob.fetch()], [["one"], ["route"]]);
 }
 
@@ -272,19 +274,6 @@ fn a_post_that_was_saved_after_its_backup_is_saved_on_the_restored_device() {
     assert_eq!(new.run_with_input(&["restore", "--backup", &backup], laptop.ok(&["phrase"])).code, 0);
     new.ok(&["sync"]);
     assert_eq!(new.json(&["history", "team"])[0]["state"], "saved");
-}
-
-#[test]
-fn a_removal_reaches_a_contacts_earlier_address_though_their_name_has_been_corrected() {
-    let world = World::running();
-    let ([laptop, lost], bob) = (pair(&world), world.worker("new bob"));
-    laptop.ok(&["group", "create", "team", "Bob", &bob.address, "--wait"]);
-    laptop.ok(&["contact", "remove", "Bob"]);
-    ["Bob", "Robert"].into_iter().for_each(|name| drop(laptop.ok(&["contact", "add", name, &bob.address])));
-    laptop.fails(&["group", "remove", "team", "Robert", "--wait"], 2, &lost.address);
-    laptop.ok(&["group", "remove", "team", "Robert", &lost.address, "--wait"]);
-    laptop.send("team", "secret");
-    assert_eq!(lost.fetch(), ["one"]);
 }
 
 #[test]

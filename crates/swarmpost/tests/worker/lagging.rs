@@ -1,105 +1,28 @@
 //! A device that has not synced since another changed something.
 
 use crate::devices::{history, linked, pair};
-use crate::harness::{Worker, World};
-
-fn give_name(device: &Worker, name: &str, to: &Worker) {
-    device.ok(&["contact", "remove", name]);
-    device.ok(&["contact", "add", name, &to.address]);
-    device.ok(&["sync"]);
-}
+use crate::harness::World;
 
 #[test]
-fn a_device_that_has_fallen_behind_sends_nothing_to_a_names_former_address() {
-    let world = World::running();
-    let ([laptop, former], bob) = (pair(&world), world.worker("new bob"));
-    let (phone, (file, _)) = (linked(&world, &laptop, "phone"), world.file("map", 100_000));
-    phone.ok(&["sync"]);
-    give_name(&laptop, "Bob", &bob);
-    phone.ok(&["send", "Bob", "map", "--file", &file, "--id", "map", "--timeout", "0"]);
-    phone.ok(&["send", &former.address, "by address", "--timeout", "0"]);
-    phone.fails(&["send", "Bob", "route", "--urgent", "--wait"], 1, "on another device");
-    phone.fails(&["sync"], 1, "on another device");
-    assert_eq!(former.fetch(), ["one", "by address"]);
-    phone.ok(&["send", "Bob", "map", "--file", &file, "--id", "map", "--wait"]);
-    assert_eq!(bob.fetch(), ["map"]);
-
-    // A device that stays connected is behind too. A new name for the same person stops nothing.
-    let _following = phone.start(&["fetch", "--follow"]);
-    phone.send("Bob", "first");
-    laptop.ok(&["contact", "add", "Robert", &bob.address]);
-    laptop.ok(&["sync"]);
-    phone.send("Bob", "second");
-    give_name(&laptop, "Robert", &former);
-    phone.fails(&["send", "Robert", "third", "--wait"], 1, "on another device");
-    assert_eq!(bob.fetch(), ["first", "second"]);
-}
-
-#[test]
-fn a_device_that_has_fallen_behind_gives_no_groups_key_to_a_names_former_address() {
-    let world = World::running();
-    let ([laptop, former], bob) = (pair(&world), world.worker("new bob"));
-    laptop.ok(&["group", "create", "team", "--wait"]);
-    let phone = linked(&world, &laptop, "phone");
-    phone.ok(&["sync"]);
-    give_name(&laptop, "Bob", &bob);
-    phone.ok(&["group", "create", "pair", "Bob", "--timeout", "0"]);
-    phone.fails(&["group", "add", "team", "Bob", "--wait"], 3, "on another device");
-    for group in ["team", "pair"] {
-        phone.ok(&["group", "cancel", group]);
-        phone.ok(&["group", "add", group, "Bob", "--wait"]);
-        phone.send(group, "plan");
-    }
-    assert_eq!((former.fetch(), bob.fetch()), (vec!["one".into()], vec!["plan".into(); 2]));
-}
-
-#[test]
-fn a_device_that_has_fallen_behind_sets_no_timer_and_blocks_and_leaves_nothing_by_a_former_name() {
-    let world = World::running();
-    let ([laptop, former], bob) = (pair(&world), world.worker("new bob"));
-    laptop.ok(&["group", "create", "team", "--wait"]);
-    let phone = linked(&world, &laptop, "phone");
-    phone.ok(&["sync"]);
-    give_name(&laptop, "Bob", &bob);
-    phone.fails(&["timer", "Bob", "1h"], 2, "on another device");
-    assert!(phone.json(&["timer", &former.address])[0]["disappears_after"].is_null());
-    give_name(&laptop, "Bob", &former);
-    phone.fails(&["contact", "block", "Bob"], 2, "on another device");
-    assert_eq!(phone.json(&["contact", "block", "Bob"])[0]["address"], former.address);
-
-    laptop.ok(&["group", "rename", "team", "old team", "--wait"]);
-    laptop.ok(&["group", "create", "team", "--wait"]);
-    laptop.ok(&["sync"]);
-    phone.fails(&["group", "leave", "team", "--close", "--wait"], 2, "on another device");
-    phone.ok(&["sync"]);
-    phone.send("old team", "still here");
-}
-
-#[test]
-fn a_name_that_moves_away_and_back_and_away_again_leads_no_mail_astray() {
-    let world = World::running();
-    let ([laptop, first], second) = (pair(&world), world.worker("new bob"));
-    let phone = linked(&world, &laptop, "phone");
-    for owner in [&second, &first, &second] {
-        phone.ok(&["sync"]);
-        give_name(&laptop, "Bob", owner);
-        phone.fails(&["send", "Bob", "astray", "--wait"], 1, "on another device");
-        phone.send("Bob", "meant");
-    }
-    assert_eq!([first.fetch().join(" "), second.fetch().join(" ")], ["one meant", "meant meant"]);
-}
-
-#[test]
-#[should_panic(expected = "N1820")]
-fn open_n1820_a_device_that_has_never_heard_of_another_sends_nothing_to_a_names_former_address() {
+fn a_name_goes_to_no_second_address_so_a_device_that_is_behind_cannot_send_astray() {
     let world = World::running();
     let ([laptop, former], bob, new) = (pair(&world), world.worker("new bob"), world.newcomer("new"));
     laptop.ok(&["sync"]);
     new.run_with_input(&["restore", "--invite", &world.invite_file()], laptop.ok(&["phrase"]));
     new.ok(&["sync"]);
-    give_name(&new, "Bob", &bob);
-    laptop.run(&["send", "Bob", "route", "--wait"]);
-    assert_eq!(former.fetch(), ["one"], "N1820");
+    new.ok(&["contact", "remove", "Bob"]);
+    new.fails(&["contact", "add", "Bob", &bob.address], 2, "such as \"Bob 2\"");
+    new.fails(&["group", "create", "bob"], 2, "never given twice");
+    new.ok(&["contact", "add", "Bob 2", &bob.address]);
+    new.ok(&["sync"]);
+    // It has never heard of the other device.
+    laptop.send("Bob", "route");
+    laptop.ok(&["sync"]);
+    laptop.fails(&["send", "Bob", "astray"], 2, "Bob");
+    laptop.send("Bob 2", "meant");
+    laptop.ok(&["contact", "add", "Bob", &former.address]);
+    laptop.send("Bob", "again");
+    assert_eq!([former.fetch().join(" "), bob.fetch().join(" ")], ["one route again", "meant"]);
 }
 
 /// What the timer is on Bob's urgent answer to Ann, after a thief of hers has set one.
@@ -203,22 +126,4 @@ fn a_new_device_tells_a_thiefs_timer_from_the_owners_though_their_letters_are_dr
     }
     let timers = Vec::from_iter(ann.json(&["fetch"]).iter().map(|line| line["disappears_after"].as_u64()));
     assert_eq!(timers, [None, Some(3600)]);
-}
-
-#[test]
-fn a_repeat_on_a_device_that_is_behind_is_never_called_unsent_if_it_may_have_arrived() {
-    let world = World::running();
-    let [laptop, bob] = pair(&world);
-    let phone = linked(&world, &laptop, "phone");
-    phone.ok(&["sync"]);
-    let [saved, cancelled] = ["saved", "cancelled"].map(|text| ["send", "Bob", text, "--id", text, "--wait"]);
-    phone.ok(&saved);
-    let queued = phone.json(&[&cancelled[..5], &["--timeout", "0"]].concat());
-    phone.ok(&["cancel", &queued[0]["row"].to_string()]);
-    laptop.ok(&["contact", "remove", "Bob"]);
-    laptop.ok(&["sync"]);
-    phone.ok(&[&saved[..5], &["--timeout", "0"]].concat());
-    phone.fails(&cancelled, 1, "may have been delivered");
-    phone.ok(&["sync"]);
-    assert_eq!(bob.fetch(), ["one", "saved"]);
 }

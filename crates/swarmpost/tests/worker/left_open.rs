@@ -1,22 +1,7 @@
 //! Known issues, whose tests are expected to fail.
 
-use crate::devices::{linked, pair};
+use crate::devices::pair;
 use crate::harness::World;
-
-#[test]
-#[should_panic(expected = "N1820")]
-fn open_n1820_a_device_with_no_link_sets_no_timer_by_a_former_name() {
-    let mut world = World::running();
-    let ([laptop, former], bob) = (pair(&world), world.worker("new bob"));
-    let phone = linked(&world, &laptop, "phone");
-    phone.ok(&["sync"]);
-    laptop.ok(&["contact", "remove", "Bob"]);
-    laptop.ok(&["contact", "add", "Bob", &bob.address]);
-    laptop.ok(&["sync"]);
-    world.network.down().unwrap();
-    phone.run(&["timer", "Bob", "1h"]);
-    assert!(phone.json(&["timer", &former.address])[0]["disappears_after"].is_null(), "N1820");
-}
 
 #[test]
 #[should_panic(expected = "K47")]

@@ -23,8 +23,6 @@ pub(crate) struct Discretion {
     is_read_telling: bool,
     is_read_near: bool,
     held_until: Moment,
-    /// Until when writes to a swarm wait, after it has answered a check of names.
-    checked: BTreeMap<SwarmId, Moment>,
     /// When each swarm last saw something that can cause a notice, or a change to the list of groups.
     caused_at: BTreeMap<SwarmId, Moment>,
 }
@@ -37,7 +35,6 @@ impl Discretion {
             is_read_telling: false,
             is_read_near: false,
             held_until: Moment::default(),
-            checked: BTreeMap::new(),
             caused_at: BTreeMap::new(),
         }
     }
@@ -73,15 +70,6 @@ impl Discretion {
         }
     }
 
-    /// Hears the answer to a read of the `list`, or of a flag, for which mail has waited. A wait that is running is not prolonged, or
-    /// a stream of mail would never leave.
-    pub(crate) fn note_check(&mut self, now: Moment, map: &Map, list: &MailboxId, random: &mut Random) {
-        let swarm = swarm_of(map, list);
-        if self.checked.get(&swarm).is_none_or(|&until| until + DELAY.start <= now) {
-            self.checked.insert(swarm, now + random.random_range(DELAY));
-        }
-    }
-
     /// Until when a request must wait, if it must.
     pub(crate) fn holds(
         &self,
@@ -91,11 +79,6 @@ impl Discretion {
         mailbox: &MailboxId,
         random: &mut Random,
     ) -> Option<Moment> {
-        if duty != Duty::Read
-            && let Some(&until) = self.checked.get(&swarm_of(map, mailbox)).filter(|&&until| until > now)
-        {
-            return Some(until);
-        }
         if duty == Duty::Read || swarm_of(map, mailbox) != swarm_of(map, &self.own_mailbox) {
             return None;
         }

@@ -17,7 +17,7 @@ use crate::exchange::{Exchange, Heard};
 use crate::network::{Ask, Network};
 use crate::paths::Aim;
 use crate::reader::Reader;
-use crate::requests::{News, Owner, Report};
+use crate::requests::{Owner, Report};
 use crate::retry::{Failure, Retry};
 
 /// Few enough that a person's mail never finds much ahead of it on the link.
@@ -128,10 +128,7 @@ impl Keeper {
             Urgency::Reading => false,
             _ => job.is_answered() || job.keeps_failing(),
         };
-        self.looked_at.is_some()
-            && self.jobs.iter().all(|(name, job)| {
-                is_notice(name) || matches!(name, TaskName::Names | TaskName::ReadFlag(_)) || is_over(job)
-            })
+        self.looked_at.is_some() && self.jobs.iter().all(|(name, job)| is_notice(name) || is_over(job))
     }
 
     pub(crate) fn retries(&mut self) -> impl Iterator<Item = &mut Retry> {
@@ -249,9 +246,6 @@ impl Keeper {
         let Some(job) = self.jobs.get_mut(&name) else { return Ok(()) };
         let Some(task) = &job.task else { return Ok(()) };
         job.note_cause(network, now);
-        if task.checks_names() {
-            network.note_check(now, &task.request.mailbox);
-        }
         let mut answered = None;
         let exchange = if task.request.op.is_read() { &mut job.reads } else { &mut job.writes };
         self.revision += 1;
@@ -266,11 +260,6 @@ impl Keeper {
             return Ok(());
         }
         let receipt = report.word().and_then(|word| word.extras.get(RECEIPT));
-        if let (TaskName::ReadFlag(_), News::Reply { reply: Reply::Record(_), word, .. }, Some(map)) =
-            (name, &report.news, network.map().map())
-        {
-            tx.hear_epoch_of_flag(map, &mailbox, word.epoch.unwrap_or_default())?;
-        }
         let failure = exchange.hear(network, now, report, |reply| match reply {
             Reply::Record(page) if !tx.groups().afford(task, &page)? => {
                 answered = Some(Answered::Done);
@@ -388,10 +377,7 @@ impl Job {
         if is_read {
             ask_for_read_link(network, &mut self.has_asked_for_link);
         }
-        if let (TaskName::List, Op::GetRecord(_), Some(map)) = (name, &request.op, network.map().map()) {
-            tx.note_list_asked(map)?;
-        }
-        let is_list = matches!(name, TaskName::List | TaskName::Names | TaskName::ReadFlag(_));
+        let is_list = matches!(name, TaskName::List);
         // A large group's tree goes behind a person's mail, as files do.
         let is_large = match &request.op {
             Op::PutRecord(put) | Op::PutIn(_, put) => put.piece > 0 || !put.last,
@@ -440,7 +426,6 @@ fn ask_for_read_link(network: &mut Network, has_asked: &mut bool) {
 fn is_sequel(name: TaskName, op: &Op) -> bool {
     match (name, op) {
         (TaskName::List, Op::PutRecord(put)) => !put.slots.is_empty(),
-        (TaskName::RaiseFlag(_), _) => true,
         _ => is_notice(&name),
     }
 }

@@ -72,7 +72,7 @@ fn claims(state: &AccountState) -> Claims {
 
 fn choose(state: &mut AccountState, owner: u8, clock: u64) {
     let choice = claims(state).choice(NAME, key(owner), Use::Contact("a".into()), clock);
-    state.merge(choice.into_iter().map(Fact::Name));
+    state.merge([Fact::Name(choice)]);
 }
 
 proptest! {
@@ -93,13 +93,14 @@ proptest! {
     }
 
     #[test]
-    fn a_choice_holds_against_all_that_its_device_had_heard_whatever_its_clock(
+    fn a_choice_holds_whatever_its_clock_unless_the_name_has_been_anothers(
         facts in vec(fact(), 0..24), owner in 0..3_u8, clock in 0..5_u64,
     ) {
         let mut state = AccountState::from_iter(facts.clone());
+        let may_choose = claims(&state).may_choose(&key(owner));
         choose(&mut state, owner, clock);
         state.merge(facts);
-        prop_assert_eq!(claims(&state).holder(), Some(key(owner)));
+        prop_assert_eq!(claims(&state).holder(), may_choose.then_some(key(owner)));
     }
 
     #[test]

@@ -147,6 +147,7 @@ impl Outgoing<'_> {
             None | Some(Route::Open(..)) if self.0.locks().holds_up_list()? => Way::Wait,
             // The list has the timers, and a letter that left without its own would stay for good.
             None | Some(Route::Open(..)) if self.0.groups().awaits_list()? => Way::Wait,
+            None | Some(Route::Open(..)) if !self.0.are_names_settled()? => Way::Wait,
             None if self.0.timers().hold_up(mailbox)? => Way::Wait,
             None | Some(Route::Open(..)) => Way::Open,
             Some(Route::Wait) => Way::Wait,

@@ -50,8 +50,23 @@ pub enum InputError {
     #[error("a name is one line of 1 to {NAME_CHARACTERS_MAX} characters, and is not an address")]
     BadName,
     /// Contacts and groups share one set of names.
-    #[error("a contact or group is already called \"{0}\"")]
-    NameTaken(String),
+    #[error("a contact or group is already called \"{name}\". Choose another name, such as \"{free}\"")]
+    NameTaken {
+        /// As it was typed.
+        name: String,
+        /// One that may be given instead.
+        free: String,
+    },
+    /// A name is written once.
+    #[error(
+        "\"{name}\" has been the name of somebody else, or of another group, and a name is never given twice, so that no mail goes astray. Choose another, such as \"{free}\""
+    )]
+    NameUsed {
+        /// As it was typed.
+        name: String,
+        /// One that may be given instead.
+        free: String,
+    },
     /// The worker has asked to give a group the name that another still has.
     #[error(
         "you are renaming another group to \"{0}\", so the name leads to neither until that is made or given up"

@@ -9,7 +9,7 @@ use crate::{Result, Store, Tx};
 ///
 /// A repair can lose the count, so each must leave alone what is converted already, and any row may be missing.
 const UPGRADES: &[fn(&Tx) -> Result<()>] =
-    &[|tx| tx.timers().keep_all_ends(), |tx| tx.staff().adopt_endorsers()];
+    &[|tx| tx.timers().keep_all_ends(), |tx| tx.staff().adopt_endorsers(), |tx| tx.unsettle_names()];
 
 const DONE: Setting<usize> = Setting::new("upgrades");
 

@@ -272,3 +272,14 @@ export async function post(key, text, file, how) {
   });
   await shell.post(key, { text, file: file && data && { name: file.name, data }, ...how });
 }
+
+const LIST_MILLISECONDS = 4000;
+
+/** Before a timer or a block, which must outrank what other devices have decided. With no link, the clocks decide. */
+export async function readList() {
+  if (!(await call("ReadListFirst", {})) || !(await call("GetLink", { duty: null }))) return;
+  const end = performance.now() + LIST_MILLISECONDS;
+  while (performance.now() < end && !(await call("IsListRead", {}))) {
+    await new Promise((resolve) => setTimeout(resolve, 100));
+  }
+}

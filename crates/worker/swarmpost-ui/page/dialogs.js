@@ -1,6 +1,6 @@
 // Contacts, groups and one's own address.
 
-import { call, changeGroup, keyText } from "./api.js";
+import { call, readList, changeGroup, keyText } from "./api.js";
 import { ask, attempt, find, make, showAll, submitsOnce } from "./dom.js";
 import { isolated, nameOr } from "./format.js";
 import { drawMembers } from "./members.js";
@@ -32,6 +32,7 @@ export function showDialogs(state, open) {
       await changeGroup(key, closes ? "Close" : "Leave");
     } else {
       if (!blocked && !(await ask(`Block ${title}? What they send meanwhile is never shown.`, "Block"))) return;
+      await readList();
       await call("SetBlocked", { person: address, blocked: !blocked });
     }
     find("dialog", "details").close();

@@ -25,7 +25,8 @@ const STATES = {
  * @param {{inGroup: boolean, me: string, isOver: boolean}} where It `isOver` if the worker is out of that group.
  */
 export function drawMessage(entry, where) {
-  const { row, from, from_name, text, cut, written_at, state, resend, reason, file, urgent } = entry;
+  const { row, from, from_name, text, cut, written_at, state, resend, reason, file } = entry;
+  const urgent = entry.urgent && !entry.superseded;
   const { inGroup, me, isOver } = where;
   const mine = state !== "received" || (inGroup && from === me);
   const owner = isolated(entry.doubted_name ?? "its owner");

@@ -42,12 +42,14 @@ const [note, place] = [find("textarea", "answer-note"), find("input", "answer-po
 export function showRollCalls(calls, open) {
   const made = calls.filter(({ state }) => state !== "cancelled");
   const asking = new Set(calls.filter((one) => one.open).map(({ key }) => key));
+  /** @param {RollCall} one */
+  const isSaidLater = (one) => calls.some(({ number, answer }) => number === one.replaced_by && answer?.needs_help);
   const shown = calls.filter((one) => {
     const isPressing = one.open || one.in_need > 0 || (one.answer && one.answer.state !== "saved");
     const isLatest = () => one === made.find(({ key, yours }) => key === one.key && yours === one.yours);
     // An earlier order of a group is never shown without its latest.
     const isWatched = one.key === open?.key || (!one.yours && asking.has(one.key));
-    return isPressing || one.answer?.needs_help || (isWatched && isLatest());
+    return isPressing || (one.answer?.needs_help && !isSaidLater(one)) || (isWatched && isLatest());
   });
   shown.sort((one, other) => Number(asking.has(other.key)) - Number(asking.has(one.key)));
   find("aside", "roll-calls").hidden = shown.length === 0;
@@ -102,7 +104,7 @@ function draw(one) {
   const gone = corrected_at ? "Its words are not on this device." : "Are you safe?";
   return make(
     "section",
-    {},
+    { className: one.open ? "open" : "" },
     make("h2", {}, `${caller} in ${isolated(one.group ?? "")} · ${time(one.called_at)}`),
     isTold && !!change && make("p", { className: stands ? "danger" : "" }, change),
     !yours &&

@@ -1,6 +1,6 @@
 // Leaving less to seize: a conversation's timer, and wiping this device.
 
-import { call, keyBytes } from "./api.js";
+import { call, keyBytes, readList } from "./api.js";
 import { ask, attempt, find, make, showAll } from "./dom.js";
 import { period } from "./format.js";
 import { shell } from "./shell.js";
@@ -23,7 +23,11 @@ export function showTimer(open) {
   );
   choice.value = String(now);
   choice.disabled = !!group && !(group.you_are_admin && group.state === "active");
-  choice.onchange = attempt(() => call("SetTimer", { conversation: keyBytes(key), seconds: Number(choice.value) }));
+  choice.onchange = attempt(async () => {
+    const seconds = Number(choice.value);
+    await readList();
+    await call("SetTimer", { conversation: keyBytes(key), seconds });
+  });
 }
 
 find("button", "wipe").onclick = attempt(async () => {

@@ -4,7 +4,6 @@
 //! conditions than a real node has.
 
 mod guesses;
-mod names;
 mod resends;
 mod score;
 mod trial;
@@ -13,7 +12,6 @@ mod urgency;
 use swarmpost_base::NodeId;
 use swarmpost_sim::Sighting;
 
-use names::By;
 use resends::Resends;
 use score::Score;
 use trial::{Conditions, Trial};
@@ -57,12 +55,6 @@ pub fn main(Arguments { messages, seed }: Arguments) -> bool {
     });
     print("Guards name the workers whose own swarm is down", &guesses::workers_of_a_dead_swarm);
     print("Members name a message's author", &|trial| Some(guesses::authors(&trial.requests)));
-    println!("\nThey do so where everybody has two devices, and only sends");
-    for (how, by) in
-        [("by address", By::Address), ("by name", By::Name), ("by a name given back", By::ReturnedName)]
-    {
-        println!("  {how:<24} {}", names::authors(by, messages, seed));
-    }
     print("A guard finds the worker to whom it wrote 5,000 bytes", &guesses::marked_workers);
     let resends = Resends::run(messages, seed);
     println!("\nA send guard names the messages that went to a swarm which has burnt, of {}", resends.lost);
@@ -104,21 +96,6 @@ mod tests {
                 assert!(!alone.beats_chance(), "{alone}");
             }
         }
-    }
-
-    #[test]
-    fn a_check_of_a_name_shows_no_member_who_is_sending() {
-        for by in [By::Address, By::Name] {
-            let authors = names::authors(by, 400, 1);
-            assert!(!authors.beats_chance(), "{authors}");
-        }
-    }
-
-    #[test]
-    #[should_panic(expected = "a member guesses authors")]
-    fn open_n2661_nor_does_a_check_of_a_name_that_was_given_back() {
-        let authors = names::authors(By::ReturnedName, 800, 1);
-        assert!(!authors.beats_chance(), "a member guesses authors: {authors}");
     }
 
     #[test]

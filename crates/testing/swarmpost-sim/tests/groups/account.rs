@@ -1,5 +1,7 @@
 //! A worker's devices share their contacts, names and blocks.
 
+use std::collections::BTreeMap;
+
 use rand::RngExt;
 
 use super::standing::go_offline;
@@ -44,16 +46,17 @@ fn contacts_and_blocks_reach_a_restored_device_and_its_changes_come_back() {
     let backup = world.back_up_home(laptop);
     world.command(phone, |tx| tx.remove_contact(&person(1))).unwrap();
     world.command(phone, |tx| tx.set_blocked(&person(2), false)).unwrap();
-    world.command(phone, |tx| tx.add_contact("Ann", &person(3))).unwrap();
+    world.command(phone, |tx| tx.add_contact("Ann 2", &person(3))).unwrap();
     let old = world.restore_home(&backup);
     exchange(&mut world, &[phone, old, laptop]);
     for device in [phone, old, laptop] {
-        assert_eq!((named(&world, device, "Ann"), known(&world, device).len()), (Some(person(3)), 1));
+        assert_eq!((named(&world, device, "Ann 2"), known(&world, device).len()), (Some(person(3)), 1));
+        assert_eq!(named(&world, device, "Ann"), None);
     }
 }
 
 #[test]
-fn a_name_that_two_devices_gave_to_different_people_is_refused_until_it_is_chosen_again() {
+fn a_name_that_two_devices_gave_to_different_people_is_nobodys_for_good() {
     let mut world = world(311);
     let devices @ [laptop, phone] = two_devices(&mut world);
     go_offline(&mut world, &devices);
@@ -65,9 +68,56 @@ fn a_name_that_two_devices_gave_to_different_people_is_refused_until_it_is_chose
         assert!(matches!(refusal, Err(Error::Input(InputError::NameDisputed(_)))));
         assert!(known(&world, device).len() == 4 && known(&world, device) == known(&world, laptop));
     }
-    world.command(phone, |tx| tx.add_contact("Mum", &person(3))).unwrap();
+    let refusal = world.command(phone, |tx| tx.add_contact("Mum", &person(3)));
+    assert!(matches!(refusal, Err(Error::Input(InputError::NameUsed { free, .. })) if free == "Mum 2"));
+    world.command(phone, |tx| tx.remove_contact(&person(4))).unwrap();
     exchange(&mut world, &devices);
-    assert_eq!((named(&world, laptop, "Mum"), known(&world, laptop).len()), (Some(person(3)), 4));
+    assert_eq!((named(&world, laptop, "Mum"), known(&world, laptop).len()), (None, 3));
+}
+
+/// `NAME_SEEDS=0..500` runs more.
+#[test]
+fn under_random_edits_merges_and_restores_a_name_leads_to_its_first_owner_or_to_nobody() {
+    const NAMES: [&str; 3] = ["team", "Ann", "Bea"];
+    let seeds = std::env::var("NAME_SEEDS").unwrap_or("0..16".into());
+    let (first, end) = seeds.split_once("..").expect("FIRST..END");
+    for seed in first.parse::<u64>().unwrap()..end.parse().unwrap() {
+        let mut world = world(1300 + seed);
+        let (group, [admin, worker]) = team(&mut world, 0);
+        let mut devices = [worker, world.restore_from_phrase(worker), world.restore_from_phrase(worker)];
+        exchange(&mut world, &devices);
+        let mut copy = (world.back_up_home(worker), BTreeMap::new());
+        // Whom each name first led to, on the list and on each device.
+        let (mut listed, mut local) = (BTreeMap::new(), [(); 3].map(|()| BTreeMap::new()));
+        let mut told = format!("seed {seed}");
+        for _ in 0..50 {
+            go_offline(&mut world, &devices);
+            let [kind, place, name, who] = [14, 3, 3, 3].map(|end| world.random().random_range(0..end));
+            let (device, name, who) = (devices[place], NAMES[name], person(1 + who as u8));
+            told += &format!("; {kind} on {place}, {name}");
+            match kind {
+                0..4 => _ = world.command(device, |tx| tx.add_contact(name, &who)),
+                4..6 => _ = world.command(device, |tx| tx.remove_contact(&who)),
+                6 => _ = world.command(device, |tx| tx.create_group(name)),
+                7 => {
+                    _ = world
+                        .command(admin, |tx| tx.rename_group(&group, name))
+                        .map(|()| world.sync(&[admin]))
+                }
+                8 => (devices[place], local[place]) = (world.restore_from_phrase(worker), BTreeMap::new()),
+                9 if place == 0 => copy = (world.back_up_home(device), local[0].clone()),
+                9 => (devices[place], local[place]) = (world.restore_home(&copy.0), copy.1.clone()),
+                _ => world.sync(&[device, device]),
+            }
+            for name in NAMES {
+                let Some(owner) = named(&world, devices[place], name) else { continue };
+                assert_eq!(*local[place].entry(name).or_insert(owner), owner, "{name} on a device: {told}");
+                if kind >= 10 {
+                    assert_eq!(*listed.entry(name).or_insert(owner), owner, "{name} on the list: {told}");
+                }
+            }
+        }
+    }
 }
 
 #[test]

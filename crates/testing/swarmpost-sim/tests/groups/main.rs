@@ -1,7 +1,7 @@
 //! Groups on real engines. `cargo run --release -p swarmpost-sim --example seeds -- groups FIRST END` runs more stories.
 
 mod account;
-mod flags;
+mod behind;
 mod intents;
 mod losses;
 mod members;

@@ -218,8 +218,9 @@ fn a_removal_is_not_done_until_a_mirror_has_it() {
 fn a_restored_device_has_its_groups_and_names_though_the_swarm_of_its_list_has_burnt() {
     let mut world = network(305, 2);
     let (theirs, [admin, bob]) = team(&mut world, 0);
-    let own = world.command(bob, |tx| tx.create_group("team")).unwrap();
-    world.sync(&[bob]);
+    let own = world.command(bob, |tx| tx.create_group("clinic")).unwrap();
+    world.command(admin, |tx| tx.rename_group(&theirs, "clinic")).unwrap();
+    [bob, admin, bob].into_iter().for_each(|one| world.sync(&[one]));
     super::standing::drop_mail(&mut world, bob);
     let read = |tx: &Tx| {
         tx.groups()
@@ -230,7 +231,7 @@ fn a_restored_device_has_its_groups_and_names_though_the_swarm_of_its_list_has_b
     burn_home(&mut world, list);
     let restored = world.restore_from_phrase(bob);
     world.sync(&[restored]);
-    let named = ["team", "team-2", "founder"].map(|name| world.look(restored, |tx| tx.resolve(name)));
+    let named = ["clinic", "clinic-2", "founder"].map(|name| world.look(restored, |tx| tx.resolve(name)));
     assert_eq!(named, [own, theirs, world.address(admin).0]);
 }
 

@@ -7,44 +7,19 @@ fn named(world: &World, worker: Worker, name: &str) -> Option<PublicKey> {
     world.look(worker, |tx| Ok(tx.resolve(name).ok()))
 }
 
-/// Bob takes the name "team" from a colleague's group, for a person or for a group of his own.
-fn take_name(world: &mut World, bob: Worker, is_for_person: bool) -> PublicKey {
-    let person = Identity::from_seed([3; 32]).address();
-    if is_for_person {
-        world.command(bob, |tx| tx.add_contact("team", &person)).unwrap();
-        world.sync(&[bob]);
-        return person.0;
-    }
-    let own = world.command(bob, |tx| tx.create_group("doctors")).unwrap();
-    world.sync(&[bob]);
-    world.command(bob, |tx| tx.rename_group(&own, "team")).unwrap();
-    world.sync(&[bob]);
-    own
-}
-
 #[test]
-fn a_name_that_the_worker_took_from_a_group_does_not_go_back_to_it() {
-    let cases = [(71, true), (72, false), (73, true), (74, false)];
-    for ((seed, is_for_person), is_second_away) in
-        cases.into_iter().flat_map(|case| [(case, false), (case, true)])
-    {
-        let mut world = world(seed);
-        let (theirs, [colleague, bob]) = team(&mut world, 0);
-        let second = world.restore_from_phrase(bob);
-        world.sync(&[second]);
-        assert_eq!(named(&world, second, "team"), Some(theirs));
-        go_offline(&mut world, is_second_away.then_some(second).as_slice());
-        let meant = take_name(&mut world, bob, is_for_person);
-
-        let [restored, trusting] = [(); 2].map(|()| world.restore_from_phrase(bob));
-        let address = world.address(colleague);
-        world.command(trusting, |tx| tx.add_contact("Ann", &address)).unwrap();
-        world.sync(&[second, restored, trusting]);
-        world.sync(&[bob]);
-        for device in [bob, second, restored, trusting] {
-            assert_eq!(named(&world, device, "team"), Some(meant));
-            assert_eq!(["team-2", "team-3"].map(|name| named(&world, device, name)), [Some(theirs), None]);
-        }
+fn a_name_that_a_colleague_gave_to_a_group_cannot_be_taken_from_it() {
+    let mut world = world(71);
+    let (theirs, [_, bob]) = team(&mut world, 0);
+    let (own, person) =
+        (world.command(bob, |tx| tx.create_group("doctors")).unwrap(), Identity::from_seed([3; 32]));
+    let restored = world.restore_from_phrase(bob);
+    for device in [bob, restored] {
+        world.sync(&[device]);
+        assert!(world.command(device, |tx| tx.add_contact("team", &person.address())).is_err());
+        assert!(world.command(device, |tx| tx.create_group("team")).is_err());
+        assert!(world.command(device, |tx| tx.rename_group(&own, "team")).is_err());
+        assert_eq!(named(&world, device, "team"), Some(theirs));
     }
 }
 
@@ -75,8 +50,11 @@ fn a_groups_old_name_goes_to_no_other_group_even_a_contacts() {
     world.command(lead, |tx| tx.rename_group(&group, "north")).unwrap();
     world.sync(&[lead]);
     world.sync(&[bob]);
-    world.command(lead, |tx| tx.add_members(&tx.create_group("team")?, &[person])).unwrap();
-    world.sync(&[lead]);
+    let other = world.add_worker();
+    let theirs = world.address(other);
+    world.command(bob, |tx| tx.add_contact("Other", &theirs)).unwrap();
+    world.command(other, |tx| tx.add_members(&tx.create_group("team")?, &[person])).unwrap();
+    world.sync(&[other]);
     world.sync(&[bob]);
     let restored = world.restore_from_phrase(bob);
     world.sync(&[restored]);
@@ -178,43 +156,16 @@ fn a_name_that_a_group_had_on_one_device_goes_to_no_other_group_on_the_second() 
 }
 
 #[test]
-fn another_group_keeps_its_name_until_a_rename_to_it_is_in_force() {
-    for is_given_up in [true, false] {
-        let mut world = world(124);
-        let (theirs, [colleague, bob]) = team(&mut world, 0);
-        let other = [world.address(colleague)];
-        let own = world.command(bob, |tx| tx.create_group("mine")).unwrap();
-        world
-            .command(bob, |tx| tx.add_members(&own, &other).and_then(|()| tx.add_admins(&own, &other)))
-            .unwrap();
-        [bob, colleague].into_iter().for_each(|one| world.sync(&[one]));
-        go_offline(&mut world, &[bob]);
-        world.command(bob, |tx| tx.rename_group(&own, "team")).unwrap();
-        assert_eq!((world.look(bob, |tx| tx.look_up("team")), named(&world, bob, "team")), (theirs, None));
-        if is_given_up {
-            rename(&mut world, colleague, own, "ours");
-            world.sync(&[bob]);
-            world.command(bob, |tx| tx.cancel_changes(&own)).unwrap();
-        }
-        world.sync(&[bob]);
-        let expected = if is_given_up { [Some(theirs), None] } else { [Some(own), Some(theirs)] };
-        assert_eq!([named(&world, bob, "team"), named(&world, bob, "team-2")], expected);
-    }
-}
-
-#[test]
-fn the_name_of_a_group_that_is_over_can_be_chosen_again() {
+fn the_name_of_a_group_that_is_over_goes_to_no_other() {
     let mut world = world(125);
     let (old, [admin, _]) = team(&mut world, 0);
     world.command(admin, |tx| tx.close_group(&old)).unwrap();
-    assert!(world.command(admin, |tx| tx.create_group("team")).is_err(), "the close is only queued");
-    world.sync(&[admin]);
-    let new = world.command(admin, |tx| tx.create_group("team")).unwrap();
     world.sync(&[admin]);
     let restored = world.restore_from_phrase(admin);
-    for device in [restored, admin, restored] {
+    for device in [admin, restored] {
         world.sync(&[device]);
-        assert_eq!([named(&world, device, "team"), named(&world, device, "team-2")], [Some(new), Some(old)]);
+        let refusal = world.command(device, |tx| tx.create_group("team")).unwrap_err();
+        assert!(refusal.to_string().contains("such as \"team 2\""), "{refusal}");
     }
 }
 

@@ -101,7 +101,7 @@ fn a_device_that_was_signed_out_neither_writes_under_the_name_nor_leaves_nor_cha
     let (thief, team) = (org.seize(amina), org.key(amina, TEAM));
     // All this is queued before the thief's device can hear that it is out.
     let mischief = |tx: &Tx| {
-        tx.remove_contact(&reader).and_then(|()| tx.add_contact("Boss", &other))?;
+        tx.remove_contact(&reader).and_then(|()| tx.add_contact("Boss 2", &other))?;
         tx.post(&reader.0, Message::text("forged"), None).and_then(|_| tx.leave_group(&team))
     };
     org.world.command(thief, mischief).unwrap();

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{MailboxId, PublicKey};
 use swarmpost_envelope::Address;
-use swarmpost_mail::social::{Addressed, GROUP_MEMBERS_MAX, GroupEvent, InputError, Membership, Owed, Word};
+use swarmpost_mail::social::{GROUP_MEMBERS_MAX, GroupEvent, InputError, Membership, Owed, Word};
 use swarmpost_mail::{Error, Result, Row, Tx};
 
 use super::{Person, Who};
@@ -43,20 +43,6 @@ pub enum GroupChange {
 }
 
 impl GroupChange {
-    /// Whom it names, if it is a change that only an admin can ask for.
-    fn people(&self) -> Option<&[String]> {
-        match self {
-            Self::Add(people)
-            | Self::Remove(people)
-            | Self::Promote(people)
-            | Self::Demote(people)
-            | Self::AddPosters(people)
-            | Self::RemovePosters(people) => Some(people),
-            Self::Rename(_) => Some(&[]),
-            _ => None,
-        }
-    }
-
     pub(super) fn ends_own_posting(&self, tx: &Tx) -> Result<bool> {
         Ok(match self {
             Self::Leave | Self::Close => true,
@@ -227,7 +213,6 @@ commands!(
         members.retain(|member| !revoked.contains(member));
         if !members.is_empty() {
             tx.add_members(&key, &members)?;
-            tx.check_names(Addressed::Changes(key), naming(tx, &people)?)?;
         }
         Ok(QueuedChange { key, last_event: None, goal: None, is_alone: true, left_out })
     }
@@ -243,9 +228,6 @@ commands!(
         }?;
         let last_event = tx.group_events(&key, 1)?.pop().map(|event| event.number);
         let is_alone = tx.unfinished_changes(&key)?[0] == 0;
-        if let Some(people) = change.people() {
-            tx.check_names(Addressed::Changes(key), [group.naming(tx, key)?, naming(tx, people)?].concat())?;
-        }
         Ok(QueuedChange { key, last_event, is_alone, left_out: None, goal: queue(tx, &key, change)? })
     }
 
@@ -258,7 +240,6 @@ commands!(
     fn MovePosts(tx: &Tx, from: Who, to: Who) -> Result<(PublicKey, Vec<Row>)> {
         let key = to.resolve(tx)?;
         let rows = tx.move_posts(&from.look_up(tx)?, &key)?;
-        rows.iter().try_for_each(|row| tx.check_names(Addressed::Message(*row), to.naming(tx, key)?))?;
         Ok((key, rows))
     }
 
@@ -275,10 +256,6 @@ commands!(
         }
     }
 );
-
-fn naming(tx: &Tx, people: &[String]) -> Result<Vec<(String, PublicKey)>> {
-    Ok(people.iter().cloned().zip(tx.resolve_people(people)?.iter().map(|person| person.0)).collect())
-}
 
 fn queue(tx: &Tx, key: &PublicKey, change: GroupChange) -> Result<Option<Goal>> {
     let with = |people: Vec<String>, work: &dyn Fn(&[Address]) -> Result<()>| {

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use swarmpost_base::PublicKey;
 use swarmpost_envelope::Address;
-use swarmpost_mail::social::{Addressed, Conversation};
+use swarmpost_mail::social::Conversation;
 use swarmpost_mail::{Result, Tx};
 
 use crate::request::{commands, queries};
@@ -32,15 +32,6 @@ impl Who {
             tx.name_of(&Address(*key))?.map(|name| tx.resolve(&name)).transpose()?;
         }
         self.resolve(tx)
-    }
-
-    /// The name by which the worker has meant `key`. A conversation that they were shown had its name over it.
-    pub(super) fn naming(&self, tx: &Tx, key: PublicKey) -> Result<Vec<(String, PublicKey)>> {
-        let name = match self {
-            Self::Named(name) => Some(name.clone()),
-            Self::Key(key) => tx.name_of(&Address(*key))?,
-        };
-        Ok(Vec::from_iter(name.map(|name| (name, key))))
     }
 
     pub(super) fn look_up(&self, tx: &Tx) -> Result<PublicKey> {
@@ -94,14 +85,14 @@ queries!(
         tx.look_up_current(&name)
     }
 
-    /// Whether [`CheckName`] has had its answer.
-    fn IsNameChecked(tx: &Tx, key: PublicKey) -> Result<bool> {
-        Ok(!tx.awaits_name_check(Addressed::Command(key))?)
+    /// Whether [`ReadListFirst`] has had its answer.
+    fn IsListRead(tx: &Tx) -> Result<bool> {
+        Ok(!tx.groups().is_list_in_doubt()?)
     }
 
-    /// Whether the worker's other devices have yet to be told that a name has left its owner.
-    fn HasUnlistedMove(tx: &Tx) -> Result<bool> {
-        tx.groups().has_unlisted_move()
+    /// Whether the worker's list has been read since an upgrade from a release in which names could move.
+    fn AreNamesSettled(tx: &Tx) -> Result<bool> {
+        tx.are_names_settled()
     }
 
     /// The person that a name or an address stands for. An address of another network is refused.
@@ -121,10 +112,11 @@ queries!(
 );
 
 commands!(
-    /// [`LookUpCurrent`], which also has the network asked whether another device has moved the name.
-    fn CheckName(tx: &Tx, name: String) -> Result<PublicKey> {
-        let key = tx.look_up_current(&name)?;
-        tx.check_names(Addressed::Command(key), vec![(name, key)]).map(|()| key)
+    /// Has the worker's list read before a timer or a block, which must outrank what their other devices have decided,
+    /// whichever clock dated that. Answers whether there is anything to wait for.
+    fn ReadListFirst(tx: &Tx) -> Result<bool> {
+        let is_needed = tx.has_other_devices()? || !tx.are_names_settled()?;
+        if is_needed { tx.groups().read_list_again().map(|()| true) } else { Ok(false) }
     }
 
     /// Names a person, or renames them.

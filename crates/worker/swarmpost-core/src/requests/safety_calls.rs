@@ -1,7 +1,7 @@
 //! Roll calls: asking a group who is safe, and answering.
 
-use swarmpost_base::{MailboxId, Now};
-use swarmpost_mail::social::{Addressed, Answer, AnswerState, Board, Position, SafetyCall};
+use swarmpost_base::Now;
+use swarmpost_mail::social::{Answer, AnswerState, Board, Position, SafetyCall};
 use swarmpost_mail::{Result, Tx};
 
 use super::Who;
@@ -53,12 +53,7 @@ queries!(
 commands!(
     /// Asks each member of a group whether they are safe. It takes an admin. Answers with the call's number.
     fn StartSafetyCall(tx: &Tx, group: Who, order: String) -> Result<u32> {
-        let key = group.recipient(tx)?;
-        let number = tx.safety_calls().start(&key, &order)?;
-        if let Some(post) = tx.tables().outbox().rows_for(&MailboxId(key))?.pop() {
-            tx.check_names(Addressed::Message(post), group.naming(tx, key)?)?;
-        }
-        Ok(number)
+        tx.safety_calls().start(&group.recipient(tx)?, &order)
     }
 
     /// Gives the worker's answer, or changes it. `version` is the one that they were shown, or else the one in force.

@@ -2,7 +2,7 @@
 
 use swarmpost_base::PublicKey;
 use swarmpost_envelope::{Message, PHOTO_FILE_BYTES_MAX, Packed};
-use swarmpost_mail::social::{Addressed, InputError, Preparation, Problem, Unqueued};
+use swarmpost_mail::social::{InputError, Preparation, Problem, Unqueued};
 use swarmpost_mail::{Error, Result, Row, Tx};
 
 use super::Who;
@@ -81,7 +81,7 @@ commands!(
         } else if let Some(text) = draft {
             super::page::end_draft(tx, &key, &text)?;
         }
-        let (to, names) = (key, to.naming(tx, key)?);
+        let to = key;
         if replaces.map(|id| tx.remove_unqueued(id)).transpose()? == Some(false) {
             return Err(InputError::Unreadable(GONE.into()).into());
         }
@@ -89,14 +89,14 @@ commands!(
         let waiting = tx.unqueued()?;
         let is_behind = waiting.iter().any(|one| one.conversation == to && one.problem.is_none());
         if let Some(text) = text.filter(|_| !is_behind) {
-            return tx.check_names(Addressed::Message(tx.post_packed(&to, text, None)?), names);
+            return tx.post_packed(&to, text, None).map(drop);
         }
         let bytes = waiting.iter().map(|one| one.bytes).sum::<u64>()
             + (message.text.len() + message.data.len()) as u64;
         if waiting.len() >= UNQUEUED_MESSAGES_MAX || bytes > UNQUEUED_BYTES_MAX {
             return Err(Error::TooMuchToPrepare);
         }
-        tx.check_names(Addressed::Unqueued(tx.keep_unqueued(&to, &message, how)?), names)
+        tx.keep_unqueued(&to, &message, how).map(drop)
     }
 
     /// Notes how often preparing an unqueued message has been begun.
@@ -148,6 +148,5 @@ commands!(
 fn post(tx: &Tx, Post { to, packed, label }: Post) -> Result<(Row, Option<PublicKey>)> {
     let key = to.recipient(tx)?;
     let row = tx.post_packed(&key, packed, label.as_deref())?;
-    tx.check_names(Addressed::Message(row), to.naming(tx, key)?)?;
     Ok((row, tx.admin_of(&key)?.map(|_| key)))
 }

@@ -204,13 +204,6 @@ impl Network {
         }
     }
 
-    /// See [`Discretion::note_check`].
-    pub(crate) fn note_check(&mut self, now: Moment, list: &MailboxId) {
-        if let Some(map) = self.map_cache.map() {
-            self.discretion.note_check(now, map, list, &mut self.random);
-        }
-    }
-
     /// See [`Discretion::draw_sequel`]. It takes a map.
     pub(crate) fn draw_sequel(&mut self, mailbox: &MailboxId) -> Option<Moment> {
         Some(self.discretion.draw_sequel(self.map_cache.map()?, mailbox, &mut self.random))

@@ -9,6 +9,9 @@ pub type NameHash = [u8; 32];
 /// The owner of a name that is only kept from groups. It is of small order, so it is nobody's address.
 pub const NOBODY: PublicKey = PublicKey([0; 32]);
 
+/// In a [`Claim::version`]: this decision takes the name from nobody. Releases up to 0.6.0 had only a time there.
+const WRITTEN_ONCE: u64 = 1 << 62;
+
 /// How one person or group stands to one name. Of two for the same pair, the greater wins.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Claim {
@@ -55,10 +58,28 @@ impl Claim {
 pub struct Claims(pub Vec<Claim>);
 
 impl Claims {
-    /// Whom the name leads to. Workers go on typing an old name, so only they can give it to a second owner.
+    /// Whom the name leads to. Workers go on typing an old name, so a second owner makes it nobody's for good.
     pub fn holder(&self) -> Option<PublicKey> {
-        let claim = self.0.iter().find(|claim| claim.used != Use::Ended).filter(|_| !self.is_disputed())?;
-        (claim.is_chosen() || self.is_only_of(&claim.owner)).then_some(claim.owner)
+        let claim = self.0.iter().find(|claim| claim.used != Use::Ended)?;
+        self.may_choose(&claim.owner).then_some(claim.owner)
+    }
+
+    /// Whether the worker may give the name to `owner`.
+    pub fn may_choose(&self, owner: &PublicKey) -> bool {
+        self.is_only_of(owner) || self.heir() == Some(*owner)
+    }
+
+    /// Releases up to 0.6.0 let the worker move a name. It stays with whoever they chose last.
+    fn heir(&self) -> Option<PublicKey> {
+        if self.is_disputed() || self.0.iter().any(|claim| claim.version >= WRITTEN_ONCE) {
+            return None;
+        }
+        if let Some(claim) = self.0.iter().find(|claim| claim.used != Use::Ended) {
+            return claim.is_chosen().then_some(claim.owner);
+        }
+        let last = self.0.iter().max_by_key(|claim| claim.version)?;
+        let is_alone = self.0.iter().all(|claim| claim.version < last.version || claim.owner == last.owner);
+        is_alone.then_some(last.owner)
     }
 
     /// Whether `owner` may be called so without asking the worker.
@@ -71,13 +92,12 @@ impl Claims {
         self.0.iter().filter(|claim| claim.used != Use::Ended).count() > 1
     }
 
-    /// What must be merged in for the worker's choice to hold. `clock` only orders it among other devices' choices.
-    pub fn choice(&self, name: NameHash, owner: PublicKey, used: Use, clock: u64) -> Vec<Claim> {
-        let version = self.0.iter().map(|claim| claim.version.saturating_add(1)).fold(clock.max(1), u64::max);
-        let rivals = self.0.iter().filter(|claim| claim.owner != owner && claim.used != Use::Ended);
-        let ended =
-            rivals.map(|claim| Claim { version, used: Use::Ended, ..*claim }).filter(|_| used != Use::Ended);
-        ended.chain([Claim { name, owner, version, used: used.clone() }]).collect()
+    /// The worker's decision about one owner. `clock` only orders it among other devices' decisions about that owner.
+    pub fn choice(&self, name: NameHash, owner: PublicKey, used: Use, clock: u64) -> Claim {
+        let is_inherited = !self.is_only_of(&owner) && self.heir() == Some(owner);
+        let clock = clock.clamp(1, WRITTEN_ONCE / 2) | if is_inherited { 0 } else { WRITTEN_ONCE };
+        let version = self.0.iter().map(|claim| claim.version.saturating_add(1)).fold(clock, u64::max);
+        Claim { name, owner, version, used }
     }
 
     fn is_only_of(&self, owner: &PublicKey) -> bool {

@@ -30,11 +30,6 @@ impl AccountRecord {
         Self::from_secret(Secret(me.derive_secret("swarmpost 2 list of groups", &[])))
     }
 
-    /// A record of the same form, which nobody can link to the list.
-    pub fn apart(secret: [u8; 32]) -> Self {
-        Self::from_secret(Secret(secret))
-    }
-
     pub(super) fn from_secret(secret: Secret) -> Self {
         Self { key: secret.signing_key("swarmpost 2 list of groups key", &()), secret }
     }

@@ -23,7 +23,7 @@ pub(super) struct ListState {
     pub doubts_answered: u32,
     /// Whether the device may know something of a group that the list does not.
     pub is_behind: bool,
-    /// The same for contacts, names and blocks. Of those, a sync waits only for a name's move.
+    /// The same for contacts, names and blocks. No sync waits for those.
     pub has_news: bool,
     /// Absent while the worker is known to have no list.
     pub renewed_at: Option<WallTime>,
@@ -130,12 +130,6 @@ impl Groups<'_> {
         self.list_state().map(|state| state.is_in_doubt())
     }
 
-    /// Whether the list is to be neither fetched nor written.
-    pub(crate) fn is_list_in_step(self) -> Result<bool> {
-        let state = self.list_state()?;
-        Ok(!(state.is_behind || state.has_news || state.is_in_doubt()) && state.search == Search::Over)
-    }
-
     /// Whether the list is to be fetched or written for the sake of a group.
     pub(super) fn is_list_owed(self) -> Result<bool> {
         let state = self.list_state()?;
@@ -144,20 +138,10 @@ impl Groups<'_> {
             || state.is_in_doubt() && !self.0.group_conversations()?.is_empty())
     }
 
-    /// Whether the worker's other devices have yet to be told that a name has left its owner.
-    pub fn has_unlisted_move(self) -> Result<bool> {
-        if !self.list_state()?.has_news || !self.0.has_other_devices()? {
-            return Ok(false);
-        }
-        let (listed, account) = (self.list()?.state(&self.list_record()?), self.0.account()?);
-        let unlisted = account.facts().filter(|fact| listed.get(&fact.subject()) != Some(fact));
-        Ok(!self.0.flags_of(&unlisted.cloned().collect())?.is_empty())
-    }
-
-    /// A worker who has only contacts waits for another swarm than their mail's only once they have moved a name.
+    /// A worker who has only contacts does not wait for another swarm than their mail's.
     pub(super) fn list_urgency(self, task: &Task) -> Result<Urgency> {
         if !self.is_list_owed()? {
-            return Ok(if self.has_unlisted_move()? { Urgency::Plain } else { Urgency::Optional });
+            return Ok(if self.0.are_names_settled()? { Urgency::Optional } else { Urgency::Plain });
         }
         Ok(match task.request.op.is_read() {
             // It may name groups that this device has never heard of.
@@ -177,7 +161,7 @@ impl Groups<'_> {
             return Ok(None);
         }
         let (list, held) = (self.list()?, self.list_record()?);
-        let task = |list: &AccountRecord, op: Op| self.ask_of_list(TaskName::List, list, op).map(Some);
+        let task = |list: &AccountRecord, op: Op| self.ask_of_list(list, op).map(Some);
         match state.search {
             _ if state.is_in_doubt() => return task(&list, get(held.id())),
             Search::Spare => {
@@ -193,10 +177,7 @@ impl Groups<'_> {
         let next = list.with(&held, &account).filter(|_| !is_empty);
         let next = next.or_else(|| (is_time && held.lacking() == Shelves::default()).then(|| held.clone()));
         match next.and_then(|next| next.upload(held.id().number, Shelves::default()).pop()) {
-            Some(put) => {
-                self.0.owe_flags(&self.facts_in(&put)?)?;
-                task(&list, Op::PutRecord(put.into()))
-            }
+            Some(put) => task(&list, Op::PutRecord(put.into())),
             None => {
                 let renewed_at = state.renewed_at.filter(|_| held.record().is_some());
                 let state = ListState { is_behind: false, has_news: false, renewed_at, ..state };
@@ -205,20 +186,9 @@ impl Groups<'_> {
         }
     }
 
-    /// A read for what waits under a name. It is a task of its own, so that a stream of mail starves no write to the list.
-    pub(super) fn names_task(self) -> Result<Option<Task>> {
-        if self.0.awaited_flags()?.is_some() || self.is_list_in_doubt()? || self.0.locks().holds_up_list()? {
-            return Ok(None);
-        }
-        self.ask_of_list(TaskName::Names, &self.list()?, get(self.list_record()?.id())).map(Some)
-    }
-
-    fn ask_of_list(self, name: TaskName, list: &AccountRecord, op: Op) -> Result<Task> {
+    fn ask_of_list(self, list: &AccountRecord, op: Op) -> Result<Task> {
         let key = (!matches!(op, Op::GetRecord(_))).then(|| list.key().clone());
-        let is_check = key.is_none() && self.0.has_name_checks()?;
-        let (doubts, name_check) =
-            (self.list_doubts()?, if is_check { self.0.last_name_check()? } else { 0 });
-        Ok(Task { doubts, name_check, ..Task::new(name, list.mailbox(), op, key) })
+        Ok(Task { doubts: self.list_doubts()?, ..Task::new(TaskName::List, list.mailbox(), op, key) })
     }
 
     pub(super) fn list_put_answered(self, put: &Put, is_taken: bool) -> Result<()> {
@@ -227,16 +197,8 @@ impl Groups<'_> {
             return self.read_list_again();
         }
         self.0.db.set_setting(RECORD, &next)?;
-        let facts = self.facts_in(put)?;
-        self.0.merge_facts(facts.facts().cloned())?;
-        self.0.raise_flags_again(&facts)?;
+        self.0.merge_facts(self.facts_in(put)?.facts().cloned())?;
         self.change_list(|state| state.renewed_at = Some(self.0.wall()))
-    }
-
-    /// Whether this would move a name on the list before its flag is raised. A list that is gone is put back regardless.
-    pub(super) fn awaits_flags(self, task: &Task) -> Result<bool> {
-        let Op::PutRecord(put) = &task.request.op else { return Ok(false) };
-        Ok(!self.0.unraised_flags(&self.facts_in(put)?)?.is_empty() && self.list_record()?.record().is_some())
     }
 
     fn facts_in(self, put: &Put) -> Result<AccountState> {
@@ -271,9 +233,6 @@ impl Groups<'_> {
         let is_answered = next.is_some() || known.id.number == 0;
         let next = next.unwrap_or_default();
         if next != held {
-            if next.id().number <= held.id().number {
-                tx.forget_raised_flags()?;
-            }
             tx.db.set_setting(RECORD, &next)?;
             let is_by_old_device = is_answered && AccountRecord::has_released_news(&next, held.id().number);
             tx.merge_facts(is_by_old_device.then_some(Fact::RELEASED_DEVICES))?;
@@ -284,7 +243,7 @@ impl Groups<'_> {
             return Ok(());
         }
         self.align_names()?;
-        tx.end_name_checks(task.name_check, None)?;
+        tx.settle_names()?;
         self.follow_kept_blocks()?;
         tx.devices().review()?;
         tx.review_blocked_mail(task.doubts, || list.state(&next))?;
@@ -320,12 +279,9 @@ impl Groups<'_> {
 
     /// Acts on facts that have just been merged in.
     pub(crate) fn take_news(self, news: &AccountState) -> Result<()> {
+        self.0.stop_misaddressed(news)?;
         news.entries().try_for_each(|entry| self.take_entry(entry))?;
         self.follow_account(news)?;
-        self.0.stop_misaddressed(news)?;
-        if !self.0.devices().others_raise_flags()? {
-            self.0.owe_flags(news)?;
-        }
         if self.is_list_unread()? {
             self.note_nameless(news.entries().map(|entry| entry.charter.conversation()))?;
         }

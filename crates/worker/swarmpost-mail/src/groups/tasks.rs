@@ -11,7 +11,6 @@ use swarmpost_wire::record::{Known, RecordPage};
 
 use super::{Evidence, Groups, Kept, Route};
 use crate::Result;
-use crate::social::{Addressed, Flag};
 
 /// A piece of work that has one request open at a time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -20,8 +19,6 @@ pub enum TaskName {
     Group(PublicKey),
     /// The worker's list of groups, contacts and blocks.
     List,
-    /// Reading it only to check names.
-    Names,
     /// Looking for answers to invitations.
     Answers,
     /// Sending one notice.
@@ -38,10 +35,6 @@ pub enum TaskName {
     WriteCopies,
     /// Sending the answer to a roll call, or its receipt.
     SafetyReply(MessageId),
-    /// Asking whether another device has moved one name.
-    ReadFlag(Flag),
-    /// Saying that this one has.
-    RaiseFlag(Flag),
 }
 
 /// Who waits for a piece of work.
@@ -90,8 +83,6 @@ pub struct Task {
     /// Whether it follows from a write to the worker's own mailbox, so that its time could link the two.
     pub is_sequel: bool,
     pub(super) doubts: u32,
-    /// The last check of names that its answer ends.
-    pub(super) name_check: u64,
     pub(super) places: Vec<i64>,
     /// What answers that were cut have brought of a record.
     pub(super) earlier: Vec<super::pages::Asked>,
@@ -106,7 +97,6 @@ impl Task {
             is_repeatable: true,
             is_sequel: false,
             doubts: 0,
-            name_check: 0,
             places: Vec::new(),
             earlier: Vec::new(),
         }
@@ -115,15 +105,6 @@ impl Task {
     /// A send that is no group's, and of which no custody is kept.
     pub(crate) fn unrepeatable(name: TaskName, mailbox: MailboxId, op: Op, doubts: u32) -> Self {
         Self { doubts, is_repeatable: false, ..Self::new(name, mailbox, op, None) }
-    }
-
-    pub(crate) fn ending_name_check(self, name_check: u64) -> Self {
-        Self { name_check, ..self }
-    }
-
-    /// Whether mail may be waiting for its answer, since it was addressed by a name.
-    pub fn checks_names(&self) -> bool {
-        self.name_check > 0
     }
 
     /// The count that its maker gave it.
@@ -191,12 +172,9 @@ impl Groups<'_> {
         tasks.extend(self.0.devices().last_read()?);
         tasks.extend(self.0.safety_calls().tasks()?);
         tasks.extend(self.other_book_tasks()?);
-        let awaits_flags = list.as_ref().map_or(Ok(false), |task| self.awaits_flags(task))?;
-        if let Some(task) = list.filter(|_| !awaits_flags) {
+        if let Some(task) = list {
             tasks.push((TaskName::List, self.list_urgency(&task)?));
         }
-        tasks.extend(self.names_task()?.map(|task| (task.name, Urgency::Plain)));
-        tasks.extend(self.0.flag_tasks(awaits_flags)?);
         tasks.extend(self.answers_task()?.map(|task| (task.name, Urgency::Plain)));
         tasks.extend(
             self.notice_places(notices)?.into_iter().map(|place| (TaskName::Notice(place), Urgency::Plain)),
@@ -225,9 +203,6 @@ impl Groups<'_> {
         let task = match name {
             TaskName::Group(key) => self.get(&key)?.map_or(Ok(None), |kept| self.group_task(kept)),
             TaskName::List => self.list_task(),
-            TaskName::Names => self.names_task(),
-            TaskName::ReadFlag(flag) => self.0.read_flag_task(flag),
-            TaskName::RaiseFlag(flag) => self.0.raise_flag_task(flag),
             TaskName::Answers => self.answers_task(),
             TaskName::Notice(place) => self.notice_task(place),
             TaskName::Lock(person) => self.0.locks().task(person),
@@ -254,14 +229,7 @@ impl Groups<'_> {
                     return Ok(Answered::Again);
                 }
             }
-            (TaskName::List | TaskName::Names, Some((known, pages))) => self.take_list(task, known, pages)?,
-            (TaskName::ReadFlag(flag), Some((_, pages))) => {
-                match pages.iter().any(|it| it.record.is_some()) {
-                    true => self.0.note_raised(flag)?,
-                    false if self.is_list_in_doubt()? => {}
-                    false => self.0.end_name_checks(task.name_check, Some(flag))?,
-                }
-            }
+            (TaskName::List, Some((known, pages))) => self.take_list(task, known, pages)?,
             (TaskName::Lock(person), Some((_, pages))) => {
                 return self.0.locks().take_record(person, Some(task.doubts), &pages);
             }
@@ -343,9 +311,6 @@ impl Groups<'_> {
         match (task.name, &task.request.op, reply) {
             (TaskName::Lock(person), op, _) if is_done || is_refused => {
                 return self.0.locks().take_reply(person, op, refusal);
-            }
-            (TaskName::RaiseFlag(flag), ..) if is_done || refusal == Some(&Refusal::Stale) => {
-                return self.0.note_raised(flag).map(|()| Answered::Done);
             }
             (TaskName::Book, Op::PutRecord(put), _) if is_done || is_outdated => {
                 self.0.staff().book_put_answered(put, is_done)?
@@ -443,9 +408,9 @@ impl Groups<'_> {
         self.get(key)?.map_or(Ok(()), |mut kept| self.step(&mut kept, work))
     }
 
-    /// Whether all that a group could do next is a change whose names have yet to be checked.
+    /// Whether all that a group could do next is a change that waits for the first read of the list since an upgrade.
     fn awaits_names(self, kept: &Kept) -> Result<bool> {
-        Ok(!kept.tracker.is_in_doubt() && self.0.awaits_name_check(Addressed::Changes(kept.key()))?)
+        Ok(!kept.tracker.is_in_doubt() && kept.tracker.is_changing() && !self.0.are_names_settled()?)
     }
 
     fn group_task(self, mut kept: Kept) -> Result<Option<Task>> {

@@ -19,7 +19,7 @@ impl Outgoing<'_> {
         if self.0.db.outbox().has_repeats()? && self.ready_heads(mailbox, 1)?.is_empty() {
             places.extend(self.0.db.outbox().next_lost_file(mailbox, self.0.resend_allowance()?)?);
         }
-        for place in self.0.keep_checked(places, |place| *place)? {
+        for place in places {
             let Some(row) = self.0.db.outbox().at(place)?.map(|queued| queued.row) else { continue };
             let question = |id, is_labelled| {
                 let item = Item { id, kind: ItemKind::Head { parts: 0 }, body: Bytes::new() };

@@ -182,12 +182,12 @@ impl Outgoing<'_> {
         }
         heads.sort_unstable();
         heads.truncate(limit);
-        self.0.keep_checked(heads, |place| *place)
+        Ok(heads)
     }
 
     /// A mailbox's first parts that are not yet saved, in order.
     pub fn unsaved_parts(&self, mailbox: &MailboxId, limit: usize) -> Result<Vec<Upload>> {
-        self.0.keep_checked(self.0.db.outbox().uploads(mailbox, limit)?, |upload| upload.place)
+        Ok(self.0.db.outbox().uploads(mailbox, limit)?)
     }
 
     /// The head at `place`, sealed. If it is damaged, the message fails and this gives `None`.

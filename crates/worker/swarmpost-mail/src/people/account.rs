@@ -62,9 +62,8 @@ impl Tx<'_> {
 
     /// Records what the worker has decided of a name.
     pub(crate) fn decide_name(&self, name: &str, owner: &PublicKey, used: Use) -> Result<()> {
-        self.forget_flags_of(self.name_hash(name))?;
         let choice = self.claims(name)?.choice(self.name_hash(name), *owner, used, self.wall().0);
-        self.share(choice.into_iter().map(Fact::Name))
+        self.share([Fact::Name(choice)])
     }
 
     /// A claim that outweighs no decision of the worker's.

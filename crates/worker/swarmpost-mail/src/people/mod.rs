@@ -4,6 +4,5 @@ pub(crate) mod account;
 mod blocked;
 pub(crate) mod contacts;
 pub(crate) mod locks;
-pub(crate) mod name_checks;
-pub(crate) mod name_flags;
+pub(crate) mod moved_names;
 pub(crate) mod names;

@@ -1,7 +1,7 @@
 //! The names that stand for people and groups. [`swarmpost_group::account::Claims`] says whose each may be.
 //!
-//! Two names that look alike are the same name. One that the worker chose always wins over one that somebody else did,
-//! even after its contact is gone, so that mail for a typed name never goes to whoever claimed it.
+//! Two names that look alike are the same name. A name is written once: it never leads to a second owner, even after its
+//! contact is gone. So a device that is behind can use one without asking anybody.
 //! A stranger's group has a name, but nothing is sent by that name until the worker joins it.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -66,13 +66,18 @@ impl Tx<'_> {
             }
             _ if let Some(colleague) = self.staff().look_up(text)? => Ok(colleague),
             (_, Some(key)) => Ok(key),
-            _ if self.claims(text)?.is_disputed() => Err(InputError::NameDisputed(tidy(text)).into()),
+            _ if self.is_disputed(text)? => Err(InputError::NameDisputed(tidy(text)).into()),
             (Err(AddressError::NotAnAddress), None) if self.groups().is_list_unread()? => {
                 Err(InputError::NamesUnread(tidy(text)).into())
             }
             (Err(AddressError::NotAnAddress), None) => Err(InputError::UnknownName(text.to_owned()).into()),
             (Err(error), None) => Err(InputError::Address(error).into()),
         }
+    }
+
+    fn is_disputed(&self, name: &str) -> Result<bool> {
+        let claims = self.claims(name)?;
+        Ok(claims.is_disputed() || claims.holder().is_none() && claims.0.iter().any(Claim::is_chosen))
     }
 
     /// Like [`Tx::resolve`], where a group will not do.
@@ -190,16 +195,16 @@ impl Tx<'_> {
         Ok(owners)
     }
 
-    /// Gives a name that the worker typed to `owner`, and returns it tidied. A group that had it only by somebody
-    /// else's choice, or that the worker is out of, steps aside.
+    /// Gives a name that the worker typed to `owner`, and returns it tidied. A stranger's group that has it steps
+    /// aside, and so does a group to which somebody else gave a name that looks like it.
     pub(crate) fn free_name(&self, name: &str, owner: &PublicKey, used: fn(String) -> Use) -> Result<String> {
         let (name, rivals) = self.rivals_for(name, owner)?;
         for (holder, theirs) in rivals {
             if fold(&theirs) != fold(&name) {
                 // It is typed otherwise, so the worker's own name does not reserve it.
                 self.share([self.unasked_claim(&theirs, &NOBODY, Use::Ended)])?;
+                self.decide_name(&theirs, &holder, Use::Ended)?;
             }
-            self.decide_name(&theirs, &holder, Use::Ended)?;
             self.step_aside(&holder, &theirs)?;
             self.groups().list_is_behind()?;
         }
@@ -221,11 +226,18 @@ impl Tx<'_> {
         }
         let mut rivals = Vec::new();
         match self.named(&name)?.filter(|holder| holder != owner) {
-            Some(holder) if self.is_named_by_another(&holder, &name)? || self.is_past(&holder)? => {
+            Some(holder)
+                if self.is_named_by_another(&holder, &name)? && crate::social::is_request(self, &holder)? =>
+            {
                 rivals.push((holder, name.clone()));
             }
-            Some(_) => return Err(InputError::NameTaken(name).into()),
+            Some(_) => {
+                return Err(InputError::NameTaken { free: self.free_name_after(&name, owner)?, name }.into());
+            }
             None => {}
+        }
+        if !self.may_choose(&name, owner)? {
+            return Err(InputError::NameUsed { free: self.free_name_after(&name, owner)?, name }.into());
         }
         for (holder, theirs) in self.look_alikes(&name, owner, Among::Groups)? {
             if self.is_named_by_another(&holder, &theirs)? {
@@ -235,13 +247,24 @@ impl Tx<'_> {
         Ok((name, rivals))
     }
 
-    /// Whether a conversation is a group that the worker is out of, and has nothing left to do in.
-    fn is_past(&self, key: &PublicKey) -> Result<bool> {
-        let is_out = matches!(
-            self.membership(key)?,
-            Some(Membership::Left | Membership::Removed | Membership::Closed)
-        );
-        Ok(is_out && self.unfinished_changes(key)?[0] == 0)
+    /// Whether a name has led to nobody else, as the worker's own or as a colleague's.
+    fn may_choose(&self, name: &str, owner: &PublicKey) -> Result<bool> {
+        let claims = self.claims(name)?;
+        Ok(claims.may_choose(owner)
+            && (!claims.0.is_empty() || self.staff().colleague_called(name)?.is_none_or(|it| it == *owner)))
+    }
+
+    /// What to suggest in place of a name that is spent.
+    fn free_name_after(&self, name: &str, owner: &PublicKey) -> Result<String> {
+        let stem = name.trim_end_matches(|letter: char| letter.is_ascii_digit());
+        let stem = stem.strip_suffix(' ').unwrap_or(name);
+        let (stem, mut number) = (String::from_iter(stem.chars().take(NAME_CHARACTERS_MAX - 5)), 2);
+        while let free = format!("{stem} {number}")
+            && !(self.named(&free)?.is_none_or(|it| it == *owner) && self.may_choose(&free, owner)?)
+        {
+            number += 1;
+        }
+        Ok(format!("{stem} {number}"))
     }
 
     /// A name for `owner` like the one that `chooser` suggests. It is none that the worker has used for anything else.

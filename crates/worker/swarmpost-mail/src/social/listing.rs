@@ -10,7 +10,7 @@ use swarmpost_wire::mail::Refusal;
 
 use crate::people::contacts::About;
 
-use super::{Addressed, Doubt, InputError, Leaving, Membership, NAME_MOVED};
+use super::{Doubt, InputError, Leaving, Membership, NAME_MOVED};
 use crate::{Entry, Kind, Loss, Result, Row, State, Tx};
 
 /// Counting further would make the list slow, and tell nobody anything.
@@ -124,7 +124,7 @@ pub struct Line {
     pub text: String,
     /// Whether its sender marked it urgent, and there is no `doubt`.
     pub urgent: bool,
-    /// Whether it is a roll call's order that has since been corrected or closed. It is then not `urgent`.
+    /// Whether it is a roll call's order that has since been corrected or closed.
     pub superseded: bool,
     /// The seconds that it stays once it is read, or has left the outbox.
     pub disappears_after: Option<u32>,
@@ -341,7 +341,7 @@ impl Tx<'_> {
             group: about.group.and(about.name),
             request,
             text: entry.message.text,
-            urgent: entry.message.urgent && doubt.is_none() && !superseded,
+            urgent: entry.message.urgent && doubt.is_none(),
             superseded,
             disappears_after: self.timers().of(entry.row, entry.id)?,
             written_at: entry.stamp.written_at,
@@ -350,8 +350,7 @@ impl Tx<'_> {
             reason: match latest {
                 _ if hold.is_some() => hold,
                 State::Queued
-                    if self.wall() - entry.stored_at > USUAL_WAIT
-                        && self.awaits_name_check(Addressed::Message(entry.row))? =>
+                    if self.wall() - entry.stored_at > USUAL_WAIT && !self.are_names_settled()? =>
                 {
                     Some(AWAITS_LIST.to_owned())
                 }
@@ -383,7 +382,7 @@ impl Tx<'_> {
 
 /// A message that has waited no longer needs no excuse.
 const USUAL_WAIT: std::time::Duration = std::time::Duration::from_secs(3);
-const AWAITS_LIST: &str = "it goes once this device has fetched the names that your others have changed";
+const AWAITS_LIST: &str = "after an upgrade, it goes once this device has fetched your contacts and groups";
 const WAS_HELD: &str = "it had to wait for the group's keys, and is tried again at the next sync";
 const LOST: &str = "the network lost it";
 const AWAITS_ALLOWANCE: &str = "the network lost it, and low-data mode allows such files 1 MB a day";

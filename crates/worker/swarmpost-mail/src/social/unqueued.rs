@@ -105,7 +105,6 @@ impl Tx<'_> {
     pub fn queue_prepared(&self, one: &Unqueued, packed: Packed) -> Result<()> {
         self.erase_original(one.id)?;
         let row = self.post_packed(&one.conversation, packed, None)?;
-        self.pass_name_check_on(one.id, row)?;
         self.timers().end_unqueued(one.id, Some(row))
     }
 }

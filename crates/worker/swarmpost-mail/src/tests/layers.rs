@@ -26,9 +26,8 @@ fn methods_of_tx(source: &str) -> impl Iterator<Item = &str> {
 fn letters_import_nothing_above_them_and_call_none_of_its_methods() {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("src");
     let above = Vec::from_iter(ABOVE.iter().flat_map(|name| sources(&root.join(name))));
-    let mut methods = BTreeSet::from_iter(above.iter().flat_map(|(_, source)| methods_of_tx(source)));
+    let methods = BTreeSet::from_iter(above.iter().flat_map(|(_, source)| methods_of_tx(source)));
     assert!(methods.contains("groups") && methods.contains("is_blocked"));
-    methods.remove("keep_checked");
     let mut found = Vec::new();
     for (path, source) in sources(&root.join("letters")) {
         let code = source.lines().filter_map(|line| line.split("//").next());

@@ -49,7 +49,7 @@ fn an_invitation_never_takes_over_a_name_or_a_group_that_its_founder_did_not_sig
     assert_eq!(device.with(|tx| tx.look_up("boss-2")), charter.conversation());
     assert_eq!(device.with(|tx| tx.conversations()).len(), 2);
     let refusal = device.refusal(|tx| tx.add_contact("BOSS", &peer().address()));
-    assert!(matches!(refusal, Error::Input(InputError::NameTaken(name)) if name == "BOSS"));
+    assert!(matches!(refusal, Error::Input(InputError::NameTaken { name, .. }) if name == "BOSS"));
 }
 
 #[test]

@@ -86,7 +86,6 @@ impl Devices<'_> {
             let seen_at = tx.wall().max(WallTime(floor.0.saturating_add(1)));
             tx.share([Fact::Presence(Presence { key, id, seen_at, added_at })])?;
         }
-        tx.share([Fact::Device(mark_of_flags(id))])?;
         let peers = BTreeSet::from_iter(others.iter().filter(|it| self.is_in_use(it)).map(|it| it.id));
         let before = tx.setting(PEERS)?.filter(|(of, _)| *of == key).map(|(_, ids)| ids).unwrap_or_default();
         if peers == before {
@@ -102,19 +101,6 @@ impl Devices<'_> {
         let age = (tx.wall() - added_at).min(CLAIMED_AGE_MAX);
         let since = WallTime(tx.wall().0.saturating_sub(age.as_millis() as u64));
         tx.set_setting(SINCE, &since).and_then(|()| self.owe_recent())
-    }
-
-    /// Whether this device, and each other that is in use, has said that it raises names' flags. Up to 0.5.0 none did.
-    pub(crate) fn all_raise_flags(self) -> Result<bool> {
-        let Some(own) = self.own_id()? else { return Ok(false) };
-        Ok(self.0.device_facts()?.contains(&Fact::Device(mark_of_flags(own))) && self.others_raise_flags()?)
-    }
-
-    pub(crate) fn others_raise_flags(self) -> Result<bool> {
-        let facts = self.0.device_facts()?;
-        let mut others = self.presences()?.1.into_iter().filter(|it| self.is_in_use(it));
-        Ok(!facts.contains(&Fact::RELEASED_DEVICES)
-            && others.all(|it| facts.contains(&Fact::Device(mark_of_flags(it.id)))))
     }
 
     /// From when every other device may be told what this one has sent. Only linking hands over what is older.
@@ -168,9 +154,4 @@ impl Devices<'_> {
 /// A linker lists the new device as seen when it was added. A device's own word is always later.
 fn has_joined(presence: &Presence) -> bool {
     presence.seen_at != presence.added_at
-}
-
-/// It goes on the list as one more device, since that is a fact which 0.5.0 keeps.
-fn mark_of_flags(id: [u8; 8]) -> [u8; 16] {
-    [id, *b"hasflags"].as_flattened().try_into().expect("each has 8 bytes")
 }

@@ -247,11 +247,16 @@ impl Staff<'_> {
         Ok(entry.details.has_namesake || self.ids_ever_called(&entry.details.name)?.len() > 1)
     }
 
-    /// Whom `text` could lead to on a device where the worker has not given it to somebody else.
-    pub(crate) fn keys_called(self, text: &str) -> Result<Vec<PublicKey>> {
-        let registrar = self.organisation()?.filter(|_| fold(text) == REGISTRAR).map(|by| by.registrar);
-        let bearers = self.bearers(text)?.into_iter().filter_map(|entry| Some(entry.holder?.address.0));
-        Ok(bearers.chain(registrar).collect())
+    /// Whom `text` leads to on a device where the worker has never used it.
+    pub(crate) fn colleague_called(self, text: &str) -> Result<Option<PublicKey>> {
+        let Some(by) = self.organisation()? else { return Ok(None) };
+        if fold(text) == REGISTRAR {
+            return Ok(Some(by.registrar).filter(|key| *key != self.0.identity().address().0));
+        }
+        Ok(match &self.bearers(text)?[..] {
+            [only] => only.holder.as_ref().map(|holder| holder.address.0),
+            _ => None,
+        })
     }
 
     /// Two of those whom `text` could mean, or all if there are fewer. The revoked count, or their mail would go to a namesake.
@@ -290,7 +295,10 @@ impl Staff<'_> {
             Some(holder) => holder != *owner && !(tx.group(&holder)?.is_some() && is_request(tx, &holder)?),
             None => false,
         };
-        Ok(!is_taken && tx.claims(name)?.0.iter().all(|claim| claim.owner == *owner))
+        // Only `staff replace` moves a name. The earlier address is revoked, so its swarm refuses a device that is behind.
+        let former = self.person_at(&Address(*owner))?.map(|it| it.entry.former).unwrap_or_default();
+        let is_theirs = |key: PublicKey| key == *owner || former.contains(&Address(key));
+        Ok(!is_taken && tx.claims(name)?.0.iter().all(|claim| is_theirs(claim.owner)))
     }
 
     fn is_own_registrar(self, address: &Address) -> Result<bool> {
