@@ -38,6 +38,7 @@ changes = [
 each(Machine.start, relays + storage)
 if settle("30s").code:
     op("network", "accept-loss", "directory", "--yes")
+    op("network", "resume", "--yes").must()
     settle().must()
 passes = [line["pass"] for line in run("network", "pass", "list", "--json").must().lines("pass")]
 is_in = shut_out.send(shut_out.address, "hello", 8)

@@ -32,6 +32,7 @@ The set is stored in the same file, so a copy does not become an original by wri
 | A marker file that is written once | It survives a backup that is unpacked over the folder |
 | Count every rebooted directory node as a copy | It catches images, but a power cut would need a command |
 | The monitor as a witness | It cannot tell its own downtime from the network's |
+| Members that know their own files to be originals need no witness | It would spare `resume` when only the directory was replaced. But images of the members would then be served beside a copied directory, and every member would rewrite a marker as mail comes |
 | A `backup` command that marks its output | Every other tool misses it |
 
 ## What it costs
@@ -41,9 +42,15 @@ The set is stored in the same file, so a copy does not become an original by wri
 - `new-history` waits for every directory node, or for `declare-lost`.
 - About 230 lines of logic. None were removed: devices still detect undeclared losses, since images, and backups by earlier releases, are served as before.
 
+## What went wrong on the way
+
+- `local up` waited 90 s for a copied network to serve, and then stopped it, so nobody could run `new-history`. It now leaves the nodes running, and says what to run.
+- The scripts' kits first restored images by default. That kept every old verdict, but a new script that meant to copy files then showed the old bug.
+
 ## Tests
 
 The simulator's `schedules::copies` draws which directory node keeps its disk, whether it was off, and how often the copies reboot. Nothing may be served before the operator speaks, and a power cut must need nobody.
+With the comparison of births taken out, the first restore is served, and two of its four tests fail.
 `regressions/known/restored_majority_outruns_witness` and `moved_network_resumes` use real files.
 
 Tests of undeclared losses used to restore by copying. They now keep `progress` by a hard link, which is what an image does, so their verdicts are unchanged. Scripts that run `new-history` at once still restore files.

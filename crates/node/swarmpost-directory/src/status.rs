@@ -286,6 +286,12 @@ impl Status {
         })
     }
 
+    /// Whether some shard waits for the operator to say if its files are from a backup.
+    pub fn awaits_operator(&self) -> bool {
+        let mut copies = self.shards.iter().flat_map(|shard| &shard.copies);
+        copies.any(|copy| copy.health == Some(CopyHealth::Waiting(swarmpost_wire::report::Wait::Operator)))
+    }
+
     /// The node with this number, unless it has left or never joined.
     pub fn node(&self, node: NodeId) -> Option<&NodeStatus> {
         self.nodes.binary_search_by_key(&node, |status| status.node).ok().map(|index| &self.nodes[index])

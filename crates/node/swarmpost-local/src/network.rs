@@ -156,10 +156,12 @@ impl LocalNetwork {
         Ok((node, card))
     }
 
-    /// Starts every node that is not running, and waits until all are ready and the network serves.
+    /// Starts every node that is not running, and waits until all are ready and the network serves, or awaits its operator.
     pub async fn up(&mut self) -> anyhow::Result<Status> {
         self.nodes.iter_mut().try_for_each(LocalNode::start)?;
-        self.wait_until(|status| status.ready).await.context("the network did not come up")
+        self.wait_until(|status| status.ready || status.awaits_operator())
+            .await
+            .context("the network did not come up")
     }
 
     /// Starts every node, and gives a network of 0.1.0, whose relays are all guards, its middles. Returns how many.

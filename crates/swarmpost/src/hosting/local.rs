@@ -74,11 +74,18 @@ async fn up(folder: &Path, program: &Path, nodes: Option<usize>, output: Output)
     let relays = network.nodes_with(NodeRole::Relay).len();
     let (swarms, invite) = (status.swarms.len(), network.invite_file());
     network.leave_running();
+    let state = match status.awaits_operator() {
+        true => {
+            "The nodes run, but on copied files, so they serve no mail yet. After a restore, run `swarmpost network new-history`; \
+                 after only a move, `swarmpost network resume`."
+        }
+        false => "The network serves.",
+    };
     output.result(
         "local_up",
         &json!({ "relays": relays, "storage": storage, "swarms": swarms, "invite": invite.to_string_lossy() }),
         format!(
-            "The network serves. Relays: {relays}. Storage nodes: {storage}. Swarms: {swarms}.\n\
+            "{state} Relays: {relays}. Storage nodes: {storage}. Swarms: {swarms}.\n\
              Join it with: swarmpost init --invite {}",
             invite.display()
         ),
