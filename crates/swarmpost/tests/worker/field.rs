@@ -295,9 +295,8 @@ fn a_device_of_another_level_is_told_which_end_to_update_and_keeps_its_mail() {
 
         drop(runtime);
         world.up();
-        alice.ok(&["sync"]);
-        assert_eq!(texts(&alice.json(&["history"])), ["kept"]);
-        assert_eq!(alice.json(&["outbox"]).len(), 0);
+        alice.send(&alice.address, "after");
+        assert_eq!(alice.fetch(), ["kept", "after"]);
     }
 }
 
