@@ -75,11 +75,11 @@ class Mender:
         self.hear(f"{status[0]['verdict']}: {said:.400}")
         if self.on_accepting and re.search("accept.(the )?loss", said):
             swarms = sorted(set(re.findall(r"swarm\d+", said)))
-            if 0 in [
-                estate.order("network", "accept-loss", swarm, "--yes", "--switched-off")[0]
-                for swarm in swarms
-            ]:
+            if 0 in [estate.order("network", "accept-loss", swarm, "--yes")[0] for swarm in swarms]:
                 self.on_accepting()
+        # One harmed directory node is within the promises, and must need no command.
+        if "network resume" in said and sum(d.harmed for d in estate.having("directory")) > 1:
+            estate.order("network", "resume", "--yes")
         copies = [self.stop_copies(identity, findings) for identity in estate.identities]
         for identity in estate.identities:
             if (

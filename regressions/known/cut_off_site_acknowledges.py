@@ -23,7 +23,7 @@ kill(site)
 new = [Machine(f"new{n}") for n in range(3)]
 admit(*new)
 op("node", "declare-lost", *numbers).must()
-accept = ("network", "accept-loss", swarm, "--yes", "--switched-off")
+accept = ("network", "accept-loss", swarm, "--yes")
 need(within(40, lambda: op(*accept).code == 0), "the loss was not accepted")
 need(within(30, lambda: op("check").code == 0), "the new history takes no mail")
 rest = [machine for machine in (*directory, *relays, *members, *new) if machine not in site]
