@@ -11,6 +11,7 @@
 - [One feed of news, and tokens](feed.md)
 - [The store's encryption, with search in mind](store-encryption.md)
 - [Rows, IDs and the order of display](rows-and-ids.md)
+- [One letter, and one way in](one-letter.md)
 - [A message apart from its deliveries](deliveries.md)
 - [Sending lost mail again, and hiding where it goes](healing.md)
 - [What a home keeps, and what it says of it](a-home-at-rest.md)

@@ -13,7 +13,8 @@ use swarmpost_client::requests::{self as ask, Post, Who};
 use swarmpost_client::{Handle, Message, Packed, Row};
 use tokio::sync::mpsc;
 
-use super::send::{Send, attach, doubt_queueing, tell_queued};
+use super::attach::attach;
+use super::send::{Send, doubt_queueing, tell_queued};
 use super::{link, session::Session, words::count};
 use crate::{exit::Exit, output::Output};
 

@@ -1,6 +1,7 @@
 //! Sending and reading mail.
 
 pub mod account;
+mod attach;
 mod backup;
 mod batch;
 mod devices;
@@ -14,6 +15,7 @@ mod invites;
 mod link;
 mod linking;
 mod needs;
+mod outbox;
 mod owed;
 mod page;
 mod people;
@@ -209,9 +211,9 @@ async fn dispatch(command: Command, session: &Session) -> anyhow::Result<()> {
         Command::Contact(command) => people::contact(session, command).await,
         Command::Group(command) => groups::group(session, command).await,
         Command::RollCall(command) => safety_calls::run(session, command).await,
-        Command::Outbox => send::outbox(session),
-        Command::Cancel { row } => send::cancel(session, Row(row)),
-        Command::Resend { row } => send::resend(session, Row(row)),
+        Command::Outbox => outbox::outbox(session),
+        Command::Cancel { row } => outbox::cancel(session, Row(row)),
+        Command::Resend { row } => outbox::resend(session, Row(row)),
         Command::Save(save) => files::save(session, save).await,
         Command::TcpOnly { mode } => link::tcp_only(session, mode == Switch::On),
         Command::LowData { mode } => status::low_data(session, mode == Switch::On),

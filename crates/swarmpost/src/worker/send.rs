@@ -1,18 +1,17 @@
 //! `send`, and the outbox.
 
-use std::io::{self, Read};
-use std::{ffi::OsString, fs::File, path::Path, path::PathBuf, time::Duration};
+use std::io;
+use std::{ffi::OsString, fs::File, path::PathBuf, time::Duration};
 
 use clap::Args;
 use serde::Serialize;
-use serde_json::json;
 use swarmpost_base::{PublicKey, limits::MESSAGE_BYTES_MAX};
 use swarmpost_client::requests as ask;
-use swarmpost_client::social::{InputError, Line, LineState, NAME_MOVED, Unqueued};
-use swarmpost_client::{Error, Handle, Message, PHOTO_FILE_BYTES_MAX, Packed, Row, State};
-use swarmpost_envelope::{is_container, location_warning, without_metadata};
+use swarmpost_client::social::{InputError, Line, LineState, NAME_MOVED};
+use swarmpost_client::{Error, Handle, Message, Packed, Row, State};
 use tokio::time::Instant;
 
+use super::attach::{MESSAGE_LIMIT, PHOTO_LIMIT, attach, read_bounded};
 use super::{link, owed, session::Session, words};
 use crate::exit::Exit;
 
@@ -21,8 +20,6 @@ pub const BRIEF_WAIT: Duration = Duration::from_secs(4);
 const FULL_WAIT: Duration = Duration::from_secs(60);
 /// They are queued in one transaction.
 const FILES_BYTES_MAX: usize = 4 * MESSAGE_BYTES_MAX;
-const MESSAGE_LIMIT: (usize, &str) = (MESSAGE_BYTES_MAX, "a message holds at most 25 MiB");
-const PHOTO_LIMIT: (usize, &str) = (PHOTO_FILE_BYTES_MAX, "a photo is made from at most 100 MiB");
 
 pub const EXAMPLES: &str = "Examples:
   swarmpost send Amina \"Back on Tuesday\"
@@ -41,16 +38,16 @@ pub struct Send {
     text: Option<String>,
     /// Attach a file of up to 25 MiB. Every byte arrives. Each of several is a message, and the first has the text
     #[arg(long, value_name = "PATH", num_args = 1.., allow_negative_numbers = true, group = "files")]
-    file: Vec<PathBuf>,
+    pub file: Vec<PathBuf>,
     /// Attach a picture without its metadata, and scaled down, most often to 1,280 pixels, if it is a still JPEG, PNG or WebP
     #[arg(long, value_name = "PATH", conflicts_with = "file")]
-    photo: Option<PathBuf>,
+    pub photo: Option<PathBuf>,
     /// Let --file send a picture or video that may say where it was taken, or a document or archive that may hold one
     #[arg(long, requires = "files", conflicts_with = "photo")]
-    keep_location: bool,
+    pub keep_location: bool,
     /// Have --file send a picture or video at its full size, but without its metadata
     #[arg(long, requires = "files", conflicts_with_all = ["photo", "keep_location"])]
-    remove_location: bool,
+    pub remove_location: bool,
     /// Send it before other mail, and have it stand out on arrival
     #[arg(long)]
     pub urgent: bool,
@@ -345,99 +342,4 @@ fn compose(send: &Send) -> anyhow::Result<Vec<Message>> {
         messages.push(Message { text: std::mem::take(&mut text), urgent: send.urgent, ..attached });
     }
     Ok(messages)
-}
-
-/// A message with the photo or with this file, if there is either.
-pub fn attach(send: &Send, file: Option<&Path>) -> anyhow::Result<Message> {
-    let name = |path: &Path| path.file_name().unwrap_or_default().to_string_lossy().into_owned();
-    let read = |path: &Path, limit| read_bounded(File::open(path), &path.to_string_lossy(), limit);
-    let attached = match (&send.photo, file) {
-        (Some(path), _) => Message::photo(&name(path), &read(path, PHOTO_LIMIT)?).map_err(|error| {
-            anyhow::anyhow!("cannot send {} as a photo: {error}. --file sends it as it is", path.display())
-        })?,
-        (None, Some(path)) if send.remove_location => {
-            let original = read(path, MESSAGE_LIMIT)?;
-            anyhow::ensure!(
-                !is_container(&original),
-                "cannot remove the location from {}: pictures inside a document or archive cannot be changed \
-                 safely, so nothing was sent. Without --remove-location it goes if it holds no location",
-                path.display()
-            );
-            let bare = without_metadata(&original);
-            let failed =
-                |error| anyhow::anyhow!("cannot remove the location from {}: {error}", path.display());
-            Message::file(name(path), bare.map_err(failed)?)
-        }
-        (None, Some(path)) => Message::file(name(path), read(path, MESSAGE_LIMIT)?),
-        (None, None) => Message::default(),
-    };
-    if let Some(warning) = location_warning(&attached.data).filter(|_| !send.keep_location) {
-        let named = attached.file_name.filter(|_| send.file.len() > 1).unwrap_or("this file".into());
-        let remedy = if is_container(&attached.data) {
-            "A copy that is saved without the pictures, and with no password, can go"
-        } else {
-            "--photo, or --file with --remove-location, sends it without its metadata"
-        };
-        anyhow::bail!(
-            "{named} {warning}. Its recipient would learn that. {remedy}, and --file with --keep-location \
-             sends it as it is"
-        );
-    }
-    Ok(attached)
-}
-
-fn read_bounded(
-    source: io::Result<impl Read>,
-    name: &str,
-    (max, rule): (usize, &str),
-) -> anyhow::Result<Vec<u8>> {
-    let mut bytes = Vec::new();
-    match source.and_then(|source| source.take(max as u64 + 1).read_to_end(&mut bytes)) {
-        Err(error) => anyhow::bail!("cannot read {name}: {error}"),
-        Ok(len) if len > max => anyhow::bail!("{name} is too large: {rule}"),
-        Ok(_) => Ok(bytes),
-    }
-}
-
-pub fn outbox(session: &Session) -> anyhow::Result<()> {
-    let client = session.offline()?;
-    let rows =
-        [client.call(ask::UnreportedFailures {})?, client.call(ask::Outbox { conversation: None })?].concat();
-    let owed = client.call(ask::ListOwed { group: None })?;
-    let unqueued = client.call(ask::ListUnqueued {})?;
-    if rows.is_empty() && owed.is_empty() && unqueued.is_empty() && !session.output.is_json() {
-        session.output.note("The outbox is empty.");
-    }
-    client.each_line(&rows, |line| session.output.result("message", &line, words::message(&line, None)))?;
-    for Unqueued { text, file_name, problem, .. } in unqueued {
-        let reason = problem.map_or("it is still to be prepared".to_owned(), |problem| problem.text);
-        let words =
-            format!("Not sent, from the chat page: {:?}. {reason:?}", file_name.as_ref().unwrap_or(&text));
-        session.output.result(
-            "unqueued",
-            &json!({ "text": text, "file": file_name, "reason": reason }),
-            words,
-        )?;
-    }
-    owed.iter().try_for_each(|one| session.output.result("owed", one, owed::describe(one)))
-}
-
-pub fn resend(session: &Session, row: Row) -> anyhow::Result<()> {
-    let client = session.offline()?;
-    client.call(ask::Resend { row })?;
-    let line = client.call(ask::GetLine { row })?;
-    session.output.result("message", &line, format!("#{row} is queued again; `sync` sends it"))
-}
-
-pub fn cancel(session: &Session, row: Row) -> anyhow::Result<()> {
-    let client = session.offline()?;
-    let (tried, line) = (client.call(ask::Cancel { row })?, client.call(ask::GetLine { row })?);
-    let doubt = if line.resend.is_some() {
-        ", but it was saved before"
-    } else if tried {
-        ", but an earlier attempt may have arrived"
-    } else {
-        ""
-    };
-    session.output.result("cancelled", &line, format!("#{row} cancelled{doubt}"))
 }

@@ -84,7 +84,7 @@ impl Job {
             (Some(name), Preparation::Photo) => {
                 let photo = Message::photo(name, &message.data)
                     .map_err(|error| problem(format!("{error}. “Original” sends it as it is.")))?;
-                Packed::new(&Message { text: message.text.clone(), urgent: message.urgent, ..photo })
+                Packed::new(&Message { file_name: photo.file_name, data: photo.data, ..message.clone() })
                     .map_err(problem)
             }
             (Some(_), Preparation::Original) if let Some(warning) = location_warning(&message.data) => {

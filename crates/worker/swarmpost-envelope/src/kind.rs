@@ -29,6 +29,8 @@ pub struct Rules {
     pub is_kept: bool,
     /// It goes to the worker's other devices, and into backups.
     pub is_copied: bool,
+    /// Unless it is urgent, it leaves only with the next letter to the same mailbox, so that its time shows nothing.
+    pub may_wait: bool,
 }
 
 impl Kind {
@@ -42,11 +44,12 @@ impl Kind {
 
     /// The table.
     pub const fn rules(self) -> Rules {
-        match self {
-            Self::Message => Rules { is_shown: true, notifies: true, is_kept: true, is_copied: true },
-            Self::Timer => Rules { is_shown: false, notifies: false, is_kept: false, is_copied: false },
-            Self::Receipt => Rules { is_shown: false, notifies: false, is_kept: true, is_copied: true },
-        }
+        let [is_shown, notifies, is_kept, is_copied, may_wait] = match self {
+            Self::Message => [true, true, true, true, false],
+            Self::Timer => [false, false, false, false, false],
+            Self::Receipt => [false, false, true, true, true],
+        };
+        Rules { is_shown, notifies, is_kept, is_copied, may_wait }
     }
 }
 

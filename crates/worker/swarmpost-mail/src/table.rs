@@ -61,6 +61,7 @@ pub(crate) enum Kind {
     Endorsers,
     TimerEnd,
     Unfinished,
+    Rider,
 }
 
 impl<T: Serialize + DeserializeOwned> Table<T> {

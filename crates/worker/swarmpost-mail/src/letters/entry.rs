@@ -265,7 +265,10 @@ impl Tx<'_> {
         let (outgoing, parts, manifest) =
             (record.to.is_some(), stored::parts(&record), stored::manifest(&record));
         let state = match (outgoing, phase) {
-            (true, Phase::UnderWay) => self.outbox_state(row)?.unwrap_or(State::Failed),
+            (true, Phase::UnderWay) => match self.outbox_state(row)? {
+                None if self.is_rider(row, &record)? => State::Queued,
+                state => state.unwrap_or(State::Failed),
+            },
             (true, Phase::Done) if self.db.first_groups().is_unechoed(row)? => State::Sending,
             (true, Phase::Done) => State::Saved,
             (true, Phase::Cancelled) => State::Cancelled,

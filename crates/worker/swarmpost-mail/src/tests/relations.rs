@@ -91,7 +91,7 @@ fn a_sent_letter_keeps_its_kind_and_subject_through_packing_sealing_and_a_backup
     device.with(|tx| {
         let id = tx.keep_unqueued(&key, &reply, Preparation::Original)?;
         tx.queue_prepared(&tx.unqueued()?[0], Packed::with_compression(&tx.unqueued_message(id)?, false)?)?;
-        tx.post(&key, receipt(), None)
+        tx.post(&key, Message { urgent: true, ..receipt() }, None)
     });
     let keys = swarmpost_envelope::MailboxKeys::Person(peer().keys().clone());
     for (parcel, message) in device.ready().iter().zip([reply, receipt()]) {
@@ -120,4 +120,15 @@ fn a_label_stands_for_one_subject() {
 #[test]
 fn a_hidden_letter_has_no_parts() {
     assert!(Packed::new(&Message { kind: Kind::Receipt, ..photo() }).is_err());
+}
+
+#[test]
+fn a_letter_that_may_wait_leaves_only_with_the_next_to_its_mailbox() {
+    let device = with_contact();
+    let [waiting, deleted] = [(); 2].map(|()| device.queue(receipt()));
+    device.with(|tx| tx.delete(deleted));
+    device.with(|tx| tx.queue(&Draft::to(tx.identity().address(), Message::text("elsewhere"))));
+    assert_eq!((device.ready().len(), device.state(waiting)), (0, State::Queued));
+    let next = device.queue(Message::text("next"));
+    assert_eq!(Vec::from_iter(device.ready().iter().map(|parcel| parcel.row)), [waiting, next]);
 }
