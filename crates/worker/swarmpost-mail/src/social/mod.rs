@@ -3,6 +3,7 @@
 //! It all runs inside the store's transactions, as methods of [`Tx`], and knows nothing of the network.
 
 mod listing;
+mod lost;
 mod missed;
 mod needs;
 mod progress;

@@ -9,7 +9,6 @@ mod carried;
 mod decoys;
 mod lost_map;
 mod requeue;
-mod told;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
