@@ -1,4 +1,4 @@
-"""Two devices have each saved one file under one `--id`, and the first deletes it. The swarm is lost, and the caption goes again alone.
+"""Two devices have each saved one file under one `--id`, and the first deletes it. The swarm is lost.
 The second device still has the file, so the reader must get it (M1, B6).
 
 --control: the first device does not connect after the loss.

@@ -1,4 +1,4 @@
-"""A file is saved under an `--id`, and deleted from its sender's device. The swarm is lost, and the caption goes again alone. The
+"""A file is saved under an `--id`, and deleted from its sender's device. The swarm is lost. The
 sender's other device then sends that file under that `--id`. If it is told `saved`, the reader must get the file (C1, C11, C30).
 
 --control: the first device does not connect after the loss.

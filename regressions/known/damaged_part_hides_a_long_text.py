@@ -1,5 +1,5 @@
 """A saved message has a long text and a file, which its sender then deletes. `accept-loss` gives up one damaged part of it, and its head survives.
-The sender syncs, so the "text goes alone" (docs/worker/lost-mail.md). The reader then fetches for the first time, and must get that text (M1, B6).
+The sender must be told. It sends the text again, and the reader, who then fetches for the first time, must get it (M1, B6).
 
 --control: the reader has fetched once before the sender's sync.
 """
@@ -31,8 +31,8 @@ need(
 )
 if CONTROL:
     reader.fetch()
-for _ in range(2):
-    sender("sync")
+is_told = any("lost by the network" in sender("sync").err for _ in range(2))
+sender("send", reader.address, "-", "--wait", stdin=text).must()
 has_come = within(8, lambda: text in reader.fetch())
 need("after" in reader.shown, "the shard never served again")
 rows = [
@@ -40,6 +40,6 @@ rows = [
 ]
 again = text in reader.restored().fetch()
 verdict(
-    has_come,
-    f"the reader got the text: {has_come}; its history has (characters, file) {rows}; a new device gets it: {again}",
+    is_told and has_come,
+    f"the sender was told: {is_told}; the reader got the text: {has_come}; its history has (characters, file) {rows}; a new device gets it: {again}",
 )

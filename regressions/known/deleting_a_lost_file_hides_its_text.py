@@ -1,11 +1,8 @@
 """A saved message has a long text and a file. Its reader has only its head when the swarm is lost, sees the file called lost, and clears it with
 `delete --file`, which "removes only its file". The sender stores the message again. The reader must get its text (M1, W36, B6).
 
---alone: the sender has deleted the file too, so the text goes alone.
 --control: the reader does not delete the file.
 """
-
-import sys
 
 from burning import burn
 from local_network import CONTROL, Worker, need, swarm, verdict, within
@@ -15,8 +12,6 @@ members = swarm()
 sender, reader, text = Worker(), Worker(), noise(20_000)
 reader("contact", "add", "sender", sender.address).must()
 sender("send", reader.address, "-", "--file", random_file(400_000), "--keep-location", "--wait", stdin=text).must()
-if "--alone" in sys.argv:
-    sender("delete", sender("history", reader.address).must().lines("message")[0]["row"], "--file").must()
 reader("low-data", "on").must()
 need(reader("fetch").must().lines("preview"), "the message was not held")
 reader("low-data", "off").must()

@@ -1,4 +1,4 @@
-"""A swarm's loss is accepted while one member is off. The sender has deleted the file of a saved message, so its caption goes again alone.
+"""A swarm's loss is accepted while one member is off. The sender has deleted the file of a saved message.
 The member then returns with the whole message. Its file must reach the reader (M5, B6), who has fetched nothing so far.
 
 --control: the sender does not sync before the member returns.

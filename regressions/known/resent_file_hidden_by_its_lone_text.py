@@ -1,4 +1,4 @@
-"""A sent file is deleted, its swarm is lost, and its caption goes again alone. Told that the file is lost, the sender sends it
+"""A sent file is deleted, and its swarm is lost. Told that the file is lost, the sender sends it
 again under its --id. If that is called saved, the reader must get the file (C1, C38, M1).
 
 --control: the file is not deleted.

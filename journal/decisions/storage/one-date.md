@@ -61,7 +61,7 @@ A crash in those milliseconds loses the copy, and leaves the mail to its sender.
 
 `dates::over_random_losses_…` in the simulator mixes outages of the directory and of the swarm, brief retentions, fires, restores, late senders and late members. A new device says what is waiting before and after each loss.
 In its ten seeds 56 messages stayed gone, 32 arrived and 8 were left to their sender. It fails with each of three teeth: `expiry-outlives-its-swarm` at seed 5, `hand-overs-end` at seed 6, and `senders-are-told` at seed 0.
-`known/old_stubs_protect_their_mail` has 0.6.0 save and lose the mail.
+`known/old_stubs_protect_their_mail` has 0.6.0 save and lose the mail. Three scripts that tested only texts going without their files were deleted.
 
 The change moved the simulator's draws, and one seed then showed that a guard's all-clear flaps in a cold start and stays off for 10 s. That hit a guard in 13 of 30 seeds. A withdrawal in a guard's first 3 s is no longer held.
 
