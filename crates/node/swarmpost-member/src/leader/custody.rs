@@ -12,7 +12,7 @@ use swarmpost_wire::keeping::Age;
 use swarmpost_wire::mail::{Item, ItemId, LossMark, NotSaved, Op, Refusal, Reply};
 
 use super::{Desk, Leader};
-use crate::command::Command;
+use crate::command::{Command, Lanes};
 use crate::custody::{Custody, LASTING_BYTES};
 use crate::ledger::Fault;
 
@@ -99,6 +99,7 @@ impl Desk<'_> {
                 start: Some(self.start_after(&custody.epochs, own, kept, is_new_history)),
                 loss: (age != custody.age || ends_restore).then_some(kind),
             };
+            self.catch_up_on_expiry(&custody.epochs, own)?;
             custody.epochs.begin(epoch, self.rules().retention);
             custody.mark.take_if(|_| age.history != custody.age.history);
             if age != custody.age {
@@ -132,6 +133,17 @@ impl Desk<'_> {
             // Any other start may be a restore, which the directory has shared.
             is_expiry_known: is_new_history && by_directory.is_some() && !heard.is_stale,
             first_back: None,
+        }
+    }
+
+    /// A shard may go on from a member that was long away. What has expired since must not be served again.
+    fn catch_up_on_expiry(&mut self, earlier: &Epochs, own: Expiry) -> Result<(), Refusal> {
+        let heard = earlier.expired_by(self.network.roster.expiry(self.shard));
+        // Past this, the directory's indexes are another log's.
+        let shared = earlier.expired_by(Expiry { through: self.last_mail(), ..own });
+        match heard.min(shared).filter(|main| *main > own.through) {
+            Some(main) => self.propose(&Command::Expire(Lanes { main, ..self.ledger.expired() })).map(drop),
+            None => Ok(()),
         }
     }
 

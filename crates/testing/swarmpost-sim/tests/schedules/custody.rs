@@ -223,6 +223,24 @@ fn a_member_that_was_long_away_hands_over_only_what_had_not_expired_by_the_loss(
 }
 
 #[test]
+fn a_shard_that_goes_on_from_a_member_that_was_long_away_serves_only_what_had_not_expired() {
+    let policy = Policy { retention: seconds(300), ..Policy::default() };
+    let (mut world, mailbox, [rest @ .., late]) = swarm_in::<5>(Layout { policy, ..Layout::default() });
+    world.save_many(&mailbox, 1);
+    world.run(seconds(250));
+    let waiting = world.save_many(&mailbox, 1);
+    world.run(seconds(2));
+    world.kill(late);
+    world.run(seconds(200));
+    each(&mut world, &rest, World::destroy);
+    world.start(late);
+    accept_loss(&mut world, &rest, &[late]);
+    world.wait_for("its epoch", seconds(60), |world| epochs(world).last_loss().is_some());
+    world.run(seconds(5));
+    assert_eq!(world.read(late, &mailbox).ids, waiting);
+}
+
+#[test]
 fn a_member_hands_over_no_expired_mail_whose_time_a_compaction_has_taken() {
     let policy = Policy { retention: seconds(1400), ..Policy::default() };
     let (mut world, mailbox, [rest @ .., late]) = swarm_in::<5>(Layout { policy, ..Layout::default() });
