@@ -1,6 +1,6 @@
 # A leaver's keys worked until an admin connected
 
-Status: partly fixed
+Status: fixed, but for a limit
 
 **Found by** an earlier issue and the documents' caveats. After `group leave --wait`, a copy of the leaver's home read new posts, and no poster was
 told. An admin who stepped down could sign records meanwhile.
@@ -90,3 +90,6 @@ A second key, drawn by the next member to post, would need no wait. But 0.5.0 pa
 
 **The wait in a large group** stays on purpose. Any key that members derive without an admin comes from what each was given earlier, so in each design above a leaver and one former member have it together.
 Members on 0.5.0 would also lose the posts under that key. That would trade a delay for a leak and a loss, so the threshold design is still not built.
+
+## In 0.7.0
+A leaver no longer draws the key: the next poster does. [The poster shuts people out](../decisions/groups/who-is-out.md) has the design and the tests. An altered program that only pretends to leave is a limit in the threat model. Posts still wait for an admin after a sign-out, a revocation, or a leave from a large group.

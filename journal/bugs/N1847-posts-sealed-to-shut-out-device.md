@@ -1,6 +1,6 @@
 # Posts are sealed to a device that their author knows to be shut out
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the documents' caveats, and by the tester of groups (a model), who read that an admin's post does not wait for the new key.
 
@@ -57,3 +57,6 @@ Any registrar could list any address there, and have an admin remove them. So a 
 - **In a group of over 200, an outsider who is no admin** has no addresses to test. The hashes in its roll depend on the group, so the book would have to give out the addresses themselves. `outsiders::open_n1847_…` shows it.
 - **A member on 0.5.0** does not wait after a sign-out. `groups/old_member_posts_to_thief` is expected to fail.
 - Outsiders are covered only once the registrar and one of the group's admins have connected with this release.
+
+## In 0.7.0
+An urgent post waits like any other, and its author is asked. The book lists revoked addresses, so a large group's roll can be tested. Both tests that were expected to fail now pass. [The poster shuts people out](../decisions/groups/who-is-out.md) has the design.

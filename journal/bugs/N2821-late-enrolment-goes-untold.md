@@ -1,6 +1,6 @@
 # N2821: outsiders post to a revoked member who enrolled after joining
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the second tester of groups (a model), in two ways. [N1847](N1847-posts-sealed-to-shut-out-device.md#authors-from-outside)'s fix was incomplete.
 
@@ -20,3 +20,6 @@ No fix for those was tried in code, since each note would do other harm. In a st
 
 **Tests.** `outsiders::so_it_is_for_a_member_who_enrols_after_joining` has no sync after the admission. `groups/outside_admin_never_hears_of_late_enrolment` shows both ways, and had been expected to fail on the second.
 `groups/unaccepted_group_posts_to_the_revoked` is expected to fail. The note was first added without a trial against 0.5.0. `groups/old_member_passes_over_book_note` now shows that such a member gets every post, has theirs delivered, is shown no event and can leave. It needed no fix.
+
+## In 0.7.0
+The map names every book, so no group has to be told of an enrolment, and book notes are gone. `groups/unaccepted_group_posts_to_the_revoked` now passes. [The poster shuts people out](../decisions/groups/who-is-out.md) has the design.

@@ -1,6 +1,6 @@
 # N3226: members' timers differ if an admin steps down before posting
 
-Status: open
+Status: fixed
 
 **Found by** a reader of [N3024](N3024-timer-lost-in-a-hand-over.md)'s fix (a model), in the code. The tester of clients and a developer (both models) each showed it on real processes. That fix did not cause it.
 
@@ -19,3 +19,6 @@ The tester saw two more cases, once each. An admin who has not heard of their de
 None was tried in code.
 
 **Test**, expected to fail: `regressions/known/timer_differs_after_handover`.
+
+## In 0.7.0
+The timer is a change to the group's record. `known/timer_differs_after_handover` now passes. [Posting is not administering](../decisions/groups/posters.md) has the design and its cost.

@@ -243,6 +243,7 @@ fn every_member_has_a_groups_timer_though_its_admin_is_removed_before_they_fetch
     [zoe, third].into_iter().for_each(|one| org.try_sync(one));
     // She sets another with no link, and is no admin by the time that she connects.
     org.world.command(zoe, |tx| tx.set_timer(&key, 60)).unwrap();
+    assert!(org.world.look(zoe, |tx| tx.is_timer_unconfirmed(&key)));
     org.world.command(third, |tx| tx.remove_admins(&key, &[hers])).unwrap();
     [third, zoe, amina].into_iter().for_each(|one| org.try_sync(one));
     assert_eq!([amina, zoe, third].map(|one| org.world.look(one, |tx| tx.timer(&key))), [Some(3600); 3]);

@@ -139,6 +139,23 @@ fn a_leaver_opens_nothing_in_a_large_group() {
 }
 
 #[test]
+fn a_registrar_puts_a_guest_out_of_a_large_all_staff_whom_another_organisation_has_revoked() {
+    let (mut org, [amina]) = Org::of(422, 1);
+    let (own, key) = (org.registrar, org.key(amina, "all-staff"));
+    let guest = device(&mut org.world);
+    (org.registrar, org.sheet) = (device(&mut org.world), "id,name,office,teams\n".to_owned());
+    enrol(&mut org, guest);
+    let crowd = (0..200).map(|seed| Identity::from_seed([seed; 32]).address());
+    let people = Vec::from_iter(crowd.chain([org.world.address(guest)]));
+    org.world.command(own, |tx| tx.add_members(&key, &people)).unwrap();
+    assert_eq!(org.post(own, key, "hello"), State::Saved);
+    assert!(org.reads(guest, key, "hello"));
+    org.order(|tx| tx.revoke_staff("1"));
+    assert_eq!(org.post(own, key, "secret"), State::Saved);
+    assert!(org.reads(amina, key, "secret") && !org.reads(guest, key, "secret"));
+}
+
+#[test]
 fn two_who_post_at_once_after_a_leave_end_with_one_key_and_both_posts() {
     let mut case = Case::new(420, Out::Left, false, false);
     case.put_out(Out::Left);

@@ -11,6 +11,9 @@ use crate::{Draft, Result, Tx};
 impl Tx<'_> {
     /// Whether the other person may still be writing under an earlier timer than [`Tx::timer`].
     pub fn is_timer_unconfirmed(&self, conversation: &PublicKey) -> Result<bool> {
+        if self.groups().timer_to_be(conversation)?.is_some() {
+            return Ok(true);
+        }
         let timers = self.timers();
         let Some(timer) = timers.in_force(conversation)? else { return Ok(false) };
         Ok(timers.is_with_another(conversation)?

@@ -184,7 +184,7 @@ impl Staff<'_> {
     pub(super) fn describe_for_registrar(self, people: Vec<Person>) -> Result<Vec<Colleague>> {
         let (unmet, mut rosters) = (self.unmet_people()?, Rosters::default());
         let describe = |person: Person| {
-            let state = match (self.open_order(&person.entry.id)?, person.entry.ruling.is_revoked) {
+            let state = match (self.open_order(&person.entry, &unmet)?, person.entry.ruling.is_revoked) {
                 (Some(Order::Revoke), true) => Some(ColleagueState::Revoking),
                 (Some(Order::Reinstate), false) => Some(ColleagueState::Reinstating),
                 (Some(Order::Replace), false) => Some(ColleagueState::Replacing),

@@ -46,35 +46,42 @@ impl Staff<'_> {
         ORDERS.put(self.0, fold(id).as_bytes(), &order)
     }
 
-    /// The last order for a row, unless that is wholly in force.
-    pub(super) fn open_order(self, id: &str) -> Result<Option<Order>> {
-        let unfinished = UNFINISHED.get(self.0, fold(id).as_bytes())?.map(|(_, order)| order);
-        Ok(ORDERS.get(self.0, fold(id).as_bytes())?.or(unfinished))
+    /// The last order for a row, unless that is wholly in force. `unmet` is [`Staff::unmet_people`].
+    pub(super) fn open_order(self, entry: &Entry, unmet: &BTreeSet<Address>) -> Result<Option<Order>> {
+        let (tx, subject) = (self.0, fold(&entry.id));
+        let unfinished = UNFINISHED.get(tx, subject.as_bytes())?.map(|(_, order)| order);
+        let Some(order) = ORDERS.get(tx, subject.as_bytes())?.or(unfinished) else { return Ok(None) };
+        // Readers hear of the book through the all-staff list.
+        let mut is_open = self.is_queued(entry, unmet)?
+            || !UNPUBLISHED.is_empty(tx)?
+            || tx.groups().is_changing(&self.own_list())?
+            || shuts_out(order, entry) && !self.is_book_named()?;
+        for address in entry.addresses() {
+            is_open |= tx.locks().is_open(&address)? && !tx.locks().is_looking_at(&address)?;
+        }
+        Ok(is_open.then_some(order))
     }
 
     /// Forgets the orders that have come into force everywhere.
     pub(super) fn finish_orders(self) -> Result<()> {
-        let (tx, unfinished) = (self.0, UNFINISHED.all(self.0)?);
-        // Readers hear of the book through the all-staff list.
-        if unfinished.is_empty() || !UNPUBLISHED.is_empty(tx)? || tx.groups().is_changing(&self.own_list())? {
+        let tx = self.0;
+        if UNFINISHED.is_empty(tx)?
+            || !UNPUBLISHED.is_empty(tx)?
+            || tx.groups().is_changing(&self.own_list())?
+        {
             return Ok(());
         }
-        let (unmet, is_named) = (self.unmet_people()?, self.is_book_named()?);
-        for (id, order) in unfinished {
-            let entry = self.person(&id)?.unwrap_or_default().entry;
-            let mut is_open = self.is_queued(&entry, &unmet)? || !is_named && shuts_out(order, &entry);
-            for address in entry.addresses() {
-                is_open |= tx.locks().is_open(&address)?;
-            }
-            if !is_open {
+        let unmet = self.unmet_people()?;
+        for (id, _) in UNFINISHED.all(tx)? {
+            if self.person(&id)?.map_or(Ok(None), |person| self.open_order(&person.entry, &unmet))?.is_none()
+            {
                 UNFINISHED.remove(tx, fold(&id).as_bytes())?;
-                tx.changes.borrow_mut().groups = true;
             }
         }
         Ok(())
     }
 
-    /// Whether the book or a team lacks something of a row. `unmet` is [`Staff::unmet_people`].
+    /// Whether the book or a team lacks something of a row.
     pub(super) fn is_queued(self, entry: &Entry, unmet: &BTreeSet<Address>) -> Result<bool> {
         Ok(!self.is_in_book(&entry.id)?
             || UNSETTLED.get(self.0, fold(&entry.id).as_bytes())?.is_some()

@@ -17,7 +17,15 @@ use crate::social::InputError;
 /// Who is missing from the list's last record. It is absent until that has been worked out.
 const STRAYS: Setting<BTreeSet<Address>> = Setting::new("missing from the all-staff list");
 
+/// Whether that record has members who are not on the staff.
+const HAS_GUESTS: Setting<bool> = Setting::new("the all-staff list has guests");
+
 impl Staff<'_> {
+    /// Whether the all-staff list has members whom another organisation could revoke. Only the registrar can tell.
+    pub(crate) fn has_guests(self) -> Result<bool> {
+        Ok(self.is_registrar()? && self.0.setting(HAS_GUESTS)?.unwrap_or(true))
+    }
+
     /// Fails if `group` is the all-staff list, and any of `people` must stay in it.
     pub(crate) fn check_may_go(self, group: &PublicKey, people: &[Address]) -> Result<()> {
         let Some(by) = self.organisation()?.filter(|by| all_staff(by) == *group) else { return Ok(()) };
@@ -58,8 +66,12 @@ impl Staff<'_> {
             return Ok(());
         }
         let Some(strays) = known else {
-            let active = PEOPLE.all(tx)?.into_iter().filter_map(|person| person.entry.active());
-            let strays = &BTreeSet::from_iter(active) - &tx.members_to_be(&list)?;
+            let active =
+                BTreeSet::from_iter(PEOPLE.all(tx)?.into_iter().filter_map(|person| person.entry.active()));
+            let members = tx.members_to_be(&list)?;
+            // One of the others is the registrar.
+            tx.set_setting(HAS_GUESTS, &(members.difference(&active).count() > 1))?;
+            let strays = &active - &members;
             strays.iter().try_for_each(|stray| tx.locks().look(*stray))?;
             tx.set_setting(STRAYS, &strays)?;
             return if strays.is_empty() { Ok(()) } else { self.read_book_again() };
