@@ -175,7 +175,7 @@ impl Keeper {
             let stalled = self.jobs.iter().filter(|(name, job)| job.is_stalled_notice(name)).count();
             let notices = if stalled < NOTICES_STALLED_MAX { stalled + NOTICES_FRESH_MAX } else { 0 };
             let copies = self.beat.tasks.iter().map(|name| (*name, Urgency::Optional));
-            let tasks = BTreeMap::from_iter(copies.chain(tx.groups().tasks(notices)?));
+            let tasks = BTreeMap::from_iter(copies.chain(tx.jobs().tasks(notices)?));
             self.jobs
                 .retain(|name, job| job.is_open() || job.is_stalled_notice(name) || tasks.contains_key(name));
             tasks
@@ -232,7 +232,7 @@ impl Keeper {
             && (reader.is_mail_coming()
                 || tx.summary()?.last_sync.is_none()
                 || tx.incoming().has_changed()
-                || tx.groups().tasks(0)?.iter().any(|(_, urgency)| *urgency == Urgency::Reading)))
+                || tx.jobs().tasks(0)?.iter().any(|(_, urgency)| *urgency == Urgency::Reading)))
     }
 
     pub(crate) fn hear(
@@ -271,10 +271,10 @@ impl Keeper {
                     return tx.groups().keep_page(task, &job.pages).map(|()| Heard::More);
                 }
                 job.answered_at = Some(now);
-                let taken = answered.insert(tx.groups().take_record(task, std::mem::take(&mut job.pages))?);
+                let taken = answered.insert(tx.jobs().take_record(task, std::mem::take(&mut job.pages))?);
                 Ok(if *taken == Answered::Done { Heard::Last } else { Heard::Wrong })
             }
-            reply => match answered.insert(tx.groups().take_reply(task, &reply)?) {
+            reply => match answered.insert(tx.jobs().take_reply(task, &reply)?) {
                 Answered::Done if name == TaskName::ReadCopies => match reply {
                     Reply::Page(page) if !page.end => Ok(Heard::More),
                     _ => {
@@ -294,7 +294,7 @@ impl Keeper {
                 // That is news, and no failure. The next write follows the swarm's list, or names its era.
                 network.succeed(&mut job.writes.retry, 0);
             }
-            answered = Some(tx.groups().take_reply(task, &Reply::Declined(refusal.clone()))?);
+            answered = Some(tx.jobs().take_reply(task, &Reply::Declined(refusal.clone()))?);
             job.refusal = (answered == Some(Answered::Refused)).then_some(refusal);
         }
         if let (Some(Answered::Done), Op::Send(heads), Some(stub), Some(map)) =
@@ -361,7 +361,7 @@ impl Job {
     }
 
     fn ask(&mut self, tx: &Tx, network: &mut Network, now: Moment, name: TaskName) -> Result<()> {
-        (self.task, self.pages) = (tx.groups().task(name)?, Vec::new());
+        (self.task, self.pages) = (tx.jobs().task(name)?, Vec::new());
         let Some(task @ Task { request, key, .. }) = &self.task else {
             *self = Self { urgency: self.urgency, ..Self::default() };
             self.reads.retry.put_off(now + IDLE_PAUSE);

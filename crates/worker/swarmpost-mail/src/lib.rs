@@ -12,6 +12,7 @@ mod gate;
 mod groups;
 mod hooks;
 mod input_error;
+mod jobs;
 mod letters;
 mod people;
 mod repair;
@@ -25,6 +26,7 @@ mod upgrades;
 
 pub use error::{Error, Result};
 pub use event::{Event, PageSeen};
+pub use jobs::Jobs;
 pub use letters::ahead::Ahead;
 pub use letters::budget::{DiskBudget, FREE_BYTES_MIN};
 pub use letters::compose::{Draft, OUTBOX_MESSAGES_MAX};

@@ -165,7 +165,7 @@ impl Target for StaffNotices {
             for notice in steps::<Vec<u8>>(input).0 {
                 social::testing::hear_notice(tx, WORKER.address(), &notice).unwrap();
             }
-            let tasks = tx.groups().tasks(8).unwrap();
+            let tasks = tx.jobs().tasks(8).unwrap();
             assert!(
                 tx.colleagues("", 9).unwrap().iter().all(|one| one.address.is_none()),
                 "no swarm has shown the lock"

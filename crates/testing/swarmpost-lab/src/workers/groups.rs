@@ -105,19 +105,19 @@ impl Groups {
         let records: HashMap<_, _> = records.chain(listed).collect();
         client.write(|tx| {
             tx.groups().read_list_again()?;
-            while let names = tx.groups().tasks(0)?
+            while let names = tx.jobs().tasks(0)?
                 && !names.is_empty()
             {
                 for (name, _) in names {
-                    let Some(task) = tx.groups().task(name)? else { continue };
+                    let Some(task) = tx.jobs().task(name)? else { continue };
                     match (&task.request.op, records.get(&task.request.mailbox)) {
                         (Op::GetRecord(known), Some(held)) => tx
-                            .groups()
+                            .jobs()
                             .take_record(&task, held.pages(known, held.id().number).collect())
                             .map(drop)?,
                         // It renews a lease that began a moment ago.
                         (Op::PutRecord(put), Some(held)) if put.record.id() == held.id() => {
-                            tx.groups().take_reply(&task, &Reply::RecordPut)?;
+                            tx.jobs().take_reply(&task, &Reply::RecordPut)?;
                         }
                         _ => bail!("a device that was handed its groups has more to do: {name:?}"),
                     }

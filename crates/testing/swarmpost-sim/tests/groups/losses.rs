@@ -583,11 +583,11 @@ fn the_real_admin_overrules_though_cut_off_as_soon_as_she_heard_that_the_removal
 #[should_panic(expected = "she has no receipt")]
 fn open_k35_the_real_admin_overrules_though_the_answer_to_her_removal_never_came() {
     let begin = |world: &mut World, ann, group| loop {
-        let task = world.command(ann, |tx| tx.groups().task(TaskName::Group(group))).unwrap().unwrap();
+        let task = world.command(ann, |tx| tx.jobs().task(TaskName::Group(group))).unwrap().unwrap();
         let exchange = world.ask(world.leader(ShardId(0)).unwrap(), task.request.clone(), task.key.as_ref());
         match world.finish(exchange).remove(0) {
             Reply::Record(page) => {
-                _ = world.command(ann, |tx| tx.groups().take_record(&task, vec![*page])).unwrap()
+                _ = world.command(ann, |tx| tx.jobs().take_record(&task, vec![*page])).unwrap()
             }
             answer => return assert_eq!(answer, Reply::RecordPut),
         }
@@ -613,21 +613,20 @@ fn a_device_whose_list_and_seat_were_both_lost_says_that_groups_may_be_missing()
 fn serve_list(world: &mut World, worker: Worker, swarm: &mut BTreeMap<MailboxId, Held>) -> MailboxId {
     let serve = |tx: &Tx| {
         let mut first = None;
-        while let Some(task) = tx.groups().task(TaskName::List)? {
+        while let Some(task) = tx.jobs().task(TaskName::List)? {
             let held = swarm.entry(task.request.mailbox).or_default();
             first.get_or_insert(task.request.mailbox);
             match &task.request.op {
                 Op::GetRecord(known) => {
-                    tx.groups().take_record(&task, held.pages(known, 0).collect()).map(drop)?
+                    tx.jobs().take_record(&task, held.pages(known, 0).collect()).map(drop)?
                 }
                 Op::PutRecord(put) => {
                     held.apply(put);
-                    tx.groups().take_reply(&task, &Reply::RecordPut)?;
+                    tx.jobs().take_reply(&task, &Reply::RecordPut)?;
                 }
                 Op::Fetch(_) => {
                     let loss = held.record().is_none().then_some(LossMark([1; 8]));
-                    tx.groups()
-                        .take_reply(&task, &Reply::Page(Page { loss, end: true, ..Page::default() }))?;
+                    tx.jobs().take_reply(&task, &Reply::Page(Page { loss, end: true, ..Page::default() }))?;
                 }
                 other => panic!("{other:?}"),
             }
@@ -658,9 +657,9 @@ fn a_restored_device_takes_the_lists_names_as_soon_as_it_has_read_it() {
     let restored = world.restore_from_phrase(bob);
     go_offline(&mut world, &[restored]);
     let read_list = |tx: &Tx| {
-        let task = tx.groups().task(TaskName::List)?.unwrap();
+        let task = tx.jobs().task(TaskName::List)?.unwrap();
         let Op::GetRecord(known) = &task.request.op else { panic!("it reads first") };
-        tx.groups().take_record(&task, swarm[&list].pages(known, 0).collect()).map(drop)?;
+        tx.jobs().take_record(&task, swarm[&list].pages(known, 0).collect()).map(drop)?;
         tx.resolve("team")
     };
     assert_eq!(world.command(restored, read_list).unwrap(), group);

@@ -223,9 +223,7 @@ fn a_restored_device_has_its_groups_and_names_though_the_swarm_of_its_list_has_b
     [bob, admin, bob].into_iter().for_each(|one| world.sync(&[one]));
     super::standing::drop_mail(&mut world, bob);
     let read = |tx: &Tx| {
-        tx.groups()
-            .read_list_again()
-            .and_then(|()| tx.groups().task(swarmpost_client::social::TaskName::List))
+        tx.groups().read_list_again().and_then(|()| tx.jobs().task(swarmpost_client::social::TaskName::List))
     };
     let list = world.command(bob, read).unwrap().unwrap().request.mailbox;
     burn_home(&mut world, list);

@@ -38,7 +38,7 @@ fn a_restored_device_has_not_synced_while_its_list_of_groups_is_out_of_reach() {
         world.command(bob, |tx| tx.create_group("team")).unwrap();
         world.sync(&[bob]);
         world.command(bob, |tx| tx.groups().read_list_again()).unwrap();
-        let list = world.look(bob, |tx| tx.groups().task(TaskName::List)).unwrap().request.mailbox;
+        let list = world.look(bob, |tx| tx.jobs().task(TaskName::List)).unwrap().request.mailbox;
         let map = world.engine(bob).map().map().unwrap();
         let [lists, own] = [list, world.address(bob).mailbox()].map(|mailbox| map.shard_of(&mailbox));
         if lists != own {
@@ -132,8 +132,8 @@ fn only_a_full_mailbox_excuses_an_invitation() {
         [(Refusal::MailboxFull, 1), (Refusal::DiskFull, 0), (Refusal::TooManyMailboxes, 0)]
     {
         let refuse = |tx: &Tx| {
-            let (name, _) = tx.groups().tasks(1)?.pop().unwrap();
-            tx.groups().take_reply(&tx.groups().task(name)?.unwrap(), &Reply::Declined(refusal.clone()))
+            let (name, _) = tx.jobs().tasks(1)?.pop().unwrap();
+            tx.jobs().take_reply(&tx.jobs().task(name)?.unwrap(), &Reply::Declined(refusal.clone()))
         };
         world.command(admin, refuse).unwrap();
         assert_eq!(world.look(admin, |tx| tx.unfinished_changes(&group)), [0, 1, excused]);

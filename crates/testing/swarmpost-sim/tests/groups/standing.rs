@@ -256,7 +256,7 @@ fn a_fetch_is_not_done_while_a_former_members_invitation_is_untried() {
                 swarmpost_client::social::TaskName::Group(group),
                 swarmpost_client::social::Urgency::Reading,
             );
-            Ok(is_owed && tx.groups().tasks(0)?.contains(&task))
+            Ok(is_owed && tx.jobs().tasks(0)?.contains(&task))
         })
     };
     let mut was_waited_for = false;

@@ -77,7 +77,7 @@ fn an_invitation_that_nobody_stands_for_is_only_a_request() {
     org.world.command(amina, |tx| tx.sign_out_others(None)).unwrap();
     // Only the move reaches the swarm before the thief posts. The owner's device would change the group's keys too.
     let name = TaskName::Lock(org.world.address(amina));
-    let offer = org.world.command(amina, |tx| tx.groups().task(name)).unwrap().unwrap();
+    let offer = org.world.command(amina, |tx| tx.jobs().task(name)).unwrap().unwrap();
     let leader = org.world.leader(org.world.network().map.shard_of(&offer.request.mailbox)).unwrap();
     let exchange = org.world.ask(leader, offer.request, offer.key.as_ref());
     assert_eq!(org.world.finish(exchange), [Reply::RecordPut]);

@@ -138,15 +138,15 @@ impl Device<'_> {
     /// Takes one step with each group's record, and sends notices. Returns whether there was anything to do.
     fn keep_groups(&self) -> bool {
         self.run(|tx| {
-            let (groups, mut records) = (tx.groups(), self.swarm.2.borrow_mut());
-            let names = groups.tasks(100)?;
+            let mut records = self.swarm.2.borrow_mut();
+            let names = tx.jobs().tasks(100)?;
             for (name, _) in &names {
-                let Some(task) = groups.task(*name)? else { continue };
+                let Some(task) = tx.jobs().task(*name)? else { continue };
                 let Request { mailbox, op } = &task.request;
                 let held = records.entry(*mailbox).or_default();
                 let reply = match op {
                     Op::GetRecord(known) => {
-                        groups.take_record(&task, held.pages(known, 0).collect())?;
+                        tx.jobs().take_record(&task, held.pages(known, 0).collect())?;
                         continue;
                     }
                     Op::PutRecord(put) | Op::PutIn(_, put) => {
@@ -164,7 +164,7 @@ impl Device<'_> {
                     }
                     other => panic!("{other:?}"),
                 };
-                groups.take_reply(&task, &reply)?;
+                tx.jobs().take_reply(&task, &reply)?;
             }
             Ok(!names.is_empty())
         })

@@ -10,6 +10,9 @@ mod copies;
 mod eras;
 mod events;
 mod for_staff;
+mod hearing;
+mod invitations;
+pub(crate) mod jobs;
 mod leaves;
 mod list;
 mod mending;
@@ -45,16 +48,17 @@ use swarmpost_group::tracker::{Context, Effect, Pieces, Standing, Tracker, View}
 use swarmpost_group::{EventKind, Exposure};
 use swarmpost_store::{Keys, Mailbox, Setting};
 
+pub use crate::jobs::{Answered, Task, TaskName, Urgency};
 pub use commands::{GROUP_MEMBERS_MAX, GROUPS_MAX, Leaving};
 pub use events::{GroupEvent, GroupEventKind};
 use for_staff::Revocations;
 pub(crate) use mending::Whole;
 use notices::{Answer, Notice};
 pub use owed::{Owed, OwedKind};
+pub(crate) use pages::Asked;
 pub(crate) use route::Route;
 use suspicion::Evidence;
 pub use swarmpost_group::tracker::Word;
-pub use tasks::{Answered, Task, TaskName, Urgency};
 
 use crate::people::contacts::{About, Group};
 use crate::social::Membership;

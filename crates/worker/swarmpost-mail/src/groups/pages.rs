@@ -12,14 +12,14 @@ use super::{Groups, Task};
 use crate::Result;
 
 /// A page, with what was asked for in the request that it answers.
-pub(super) type Asked = (Known, RecordPage);
+pub(crate) type Asked = (Known, RecordPage);
 
 /// The record whose answer was last begun, for each mailbox.
 const BEGUN: Setting<RecordId> = Setting::new("record begun in");
 
 impl Groups<'_> {
     /// Has a request for a record ask only for what earlier answers to it did not bring.
-    pub(super) fn resume(self, mut task: Task) -> Result<Task> {
+    pub(crate) fn resume(self, mut task: Task) -> Result<Task> {
         let (Op::GetRecord(known), groups) = (&task.request.op, self.0.db.groups()) else { return Ok(task) };
         let earlier: Vec<Asked> = groups.pages(&task.request.mailbox)?;
         let Some((asked, last)) = earlier.last().filter(|_| earlier[0].0 == *known) else {
@@ -43,7 +43,7 @@ impl Groups<'_> {
     }
 
     /// Takes the end of an answer. Returns what was first asked for and all that has come, unless more must be fetched.
-    pub(super) fn join_pages(
+    pub(crate) fn join_pages(
         self,
         task: &Task,
         pages: Vec<RecordPage>,

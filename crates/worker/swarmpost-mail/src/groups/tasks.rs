@@ -1,132 +1,21 @@
-//! The requests that groups need besides posts and fetches. The engine makes them, and knows nothing of what they mean.
+//! When a group needs a request besides posts and fetches, and which.
 
-use swarmpost_base::{MailboxId, MessageId, PublicKey, Random, SigningKey};
+use swarmpost_base::{MailboxId, PublicKey, Random};
 use swarmpost_envelope::Address;
 use swarmpost_group::tracker::{Ask, Context, Standing, Tracker};
 use swarmpost_group::{Cause, Wish};
 use swarmpost_store::Keys;
 use swarmpost_wire::keeping::Receipt;
-use swarmpost_wire::mail::{NotSaved, Op, Refusal, Reply, Request};
+use swarmpost_wire::mail::Op;
 use swarmpost_wire::record::{Known, RecordPage};
 
-use super::{Evidence, Groups, Kept, Route};
+use super::{Evidence, Groups, Kept, Route, Task, TaskName, Urgency};
 use crate::Result;
 
-/// A piece of work that has one request open at a time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum TaskName {
-    /// Following or changing a group's record.
-    Group(PublicKey),
-    /// The worker's list of groups, contacts and blocks.
-    List,
-    /// Looking for answers to invitations.
-    Answers,
-    /// Sending one notice.
-    Notice(i64),
-    /// Offering or fetching a person's lock.
-    Lock(Address),
-    /// The organisation's book.
-    Book,
-    /// The open shelf of a book that is shut to this device.
-    OtherBook(MailboxId),
-    /// Fetching what the worker's other devices have sent and read.
-    ReadCopies,
-    /// Telling them the same.
-    WriteCopies,
-    /// Sending the answer to a roll call, or its receipt.
-    SafetyReply(MessageId),
-}
-
-/// Who waits for a piece of work.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Urgency {
-    /// Nobody: only other people can move it on.
-    Stuck,
-    /// A sync and a fetch, both for as long as its swarm answers.
-    Optional,
-    /// A sync, and a fetch for as long as its swarm answers.
-    #[default]
-    Plain,
-    /// As [`Urgency::Plain`], but only the calendar calls for it, so it waits while mail is on its way.
-    Routine,
-    /// A fetch, which is not complete without it.
-    Reading,
-    /// As [`Urgency::Plain`], but the worker's own mailbox is read first. It hands a group over, perhaps to somebody
-    /// whose leave lies there; or it leaves one, and an invitation to a new membership may lie there.
-    AfterMail,
-    /// As [`Urgency::Plain`], but the worker's own mailbox is read beside its first request, and the next waits briefly
-    /// for that. It makes a record, which should shut out any device that was signed out.
-    BesideMail,
-}
-
-/// What a reply did for a request.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Answered {
-    /// It has been carried out.
-    Done,
-    /// It was turned down.
-    Refused,
-    /// Nothing yet: another admin was first, say.
-    Again,
-}
-
-/// One request.
-pub struct Task {
-    /// What it is for.
-    pub name: TaskName,
-    /// The request.
-    pub request: Request,
-    /// The key that signs its onion.
-    pub key: Option<SigningKey>,
-    /// Whether the same bytes may be sent again after a loss.
-    pub is_repeatable: bool,
-    /// Whether it follows from a write to the worker's own mailbox, so that its time could link the two.
-    pub is_sequel: bool,
-    pub(super) doubts: u32,
-    pub(super) places: Vec<i64>,
-    /// What answers that were cut have brought of a record.
-    pub(super) earlier: Vec<super::pages::Asked>,
-}
-
-impl Task {
-    pub(crate) fn new(name: TaskName, mailbox: MailboxId, op: Op, key: Option<SigningKey>) -> Self {
-        Self {
-            name,
-            request: Request { mailbox, op },
-            key,
-            is_repeatable: true,
-            is_sequel: false,
-            doubts: 0,
-            places: Vec::new(),
-            earlier: Vec::new(),
-        }
-    }
-
-    /// A send that is no group's, and of which no custody is kept.
-    pub(crate) fn unrepeatable(name: TaskName, mailbox: MailboxId, op: Op, doubts: u32) -> Self {
-        Self { doubts, is_repeatable: false, ..Self::new(name, mailbox, op, None) }
-    }
-
-    /// The count that its maker gave it.
-    pub(crate) fn doubts(&self) -> u32 {
-        self.doubts
-    }
-
-    /// What it asks for, if that is a record.
-    pub(super) fn known(&self) -> Option<Known> {
-        match self.request.op {
-            Op::GetRecord(known) | Op::GetRecordFrom(known, _) => Some(known),
-            _ => None,
-        }
-    }
-}
-
 impl Groups<'_> {
-    /// The work that waits, with the first `notices` notices.
-    pub fn tasks(self, notices: usize) -> Result<Vec<(TaskName, Urgency)>> {
-        // This goes first, since it may change groups and the list.
-        let mut tasks = self.0.staff().tasks()?;
-        let mut all = self.all()?;
+    /// The work that waits for groups and the list, with the first `notices` notices.
+    pub(crate) fn tasks(self, notices: usize) -> Result<Vec<(TaskName, Urgency)>> {
+        let (mut tasks, mut all) = (Vec::new(), self.all()?);
         all.iter().try_for_each(|kept| self.0.staff().note_group(&kept.tracker.entry.charter))?;
         self.follow_history(&mut all)?;
         self.give_out_room(&mut all)?;
@@ -168,9 +57,8 @@ impl Groups<'_> {
                 tasks.push((TaskName::Group(kept.key()), Urgency::Stuck));
             }
         }
+        // A link waits until the list has all that the new device will need.
         tasks.extend(self.0.devices().tend_links(list.is_none())?);
-        tasks.extend(self.0.devices().last_read()?);
-        tasks.extend(self.0.safety_calls().tasks()?);
         tasks.extend(self.other_book_tasks()?);
         if let Some(task) = list {
             tasks.push((TaskName::List, self.list_urgency(&task)?));
@@ -198,55 +86,6 @@ impl Groups<'_> {
             .try_for_each(|kept| self.update(&kept.key(), |kept| kept.tracker.doubt()))
     }
 
-    /// The next request of a piece of work, unless it is done.
-    pub fn task(self, name: TaskName) -> Result<Option<Task>> {
-        let task = match name {
-            TaskName::Group(key) => self.get(&key)?.map_or(Ok(None), |kept| self.group_task(kept)),
-            TaskName::List => self.list_task(),
-            TaskName::Answers => self.answers_task(),
-            TaskName::Notice(place) => self.notice_task(place),
-            TaskName::Lock(person) => self.0.locks().task(person),
-            TaskName::Book => self.0.staff().book_task(),
-            TaskName::OtherBook(book) => self.other_book_task(book),
-            TaskName::ReadCopies => self.0.devices().read_task(),
-            TaskName::WriteCopies => self.0.devices().write_task(),
-            TaskName::SafetyReply(id) => self.0.safety_calls().task(id),
-        };
-        task?.map(|task| self.resume(task)).transpose()
-    }
-
-    /// Takes the whole answer to a request for a record.
-    pub fn take_record(self, task: &Task, pages: Vec<RecordPage>) -> Result<Answered> {
-        match (task.name, self.join_pages(task, pages)?) {
-            (TaskName::Group(key), Some((known, pages))) => {
-                self.take_pages(&key, known, Some(task.doubts), pages)?;
-                let is_polling = |tracker: &Tracker| {
-                    tracker.awaits_mirror() && !tracker.is_busy() || tracker.gives_admins_time(self.0.wall())
-                };
-                if let Some(kept) = self.get(&key)?
-                    && (self.awaits_locks(&kept, 1)? || is_polling(&kept.tracker))
-                {
-                    return Ok(Answered::Again);
-                }
-            }
-            (TaskName::List, Some((known, pages))) => self.take_list(task, known, pages)?,
-            (TaskName::Lock(person), Some((_, pages))) => {
-                return self.0.locks().take_record(person, Some(task.doubts), &pages);
-            }
-            (TaskName::Book, Some((known, pages))) => {
-                self.0.staff().take_book(task.doubts, known, pages)?;
-                if self.0.staff().is_polling_book()? {
-                    return Ok(Answered::Again);
-                }
-            }
-            (TaskName::OtherBook(book), Some((known, pages))) => {
-                self.take_other_book(book, task.doubts, known, pages)?
-            }
-            _ => {}
-        }
-        Ok(Answered::Done)
-    }
-
     /// Takes the record with which a swarm answered a fetch that named `known`.
     pub fn take_record_for(self, mailbox: &MailboxId, known: Known, pages: Vec<RecordPage>) -> Result<()> {
         match self.0.db.mailboxes().get(mailbox)?.keys {
@@ -265,103 +104,7 @@ impl Groups<'_> {
         self.step_in(key, |_, cx| cx.archive.take_receipt(Some(receipt)))
     }
 
-    /// Takes any other reply.
-    pub fn take_reply(self, task: &Task, reply: &Reply) -> Result<Answered> {
-        if matches!(task.name, TaskName::ReadCopies | TaskName::WriteCopies)
-            && let Some(answered) = self.0.devices().take_reply(task, reply)?
-        {
-            return Ok(answered);
-        }
-        let is_done = matches!(
-            reply,
-            Reply::RecordPut | Reply::Page(_) | Reply::Probed(_) | Reply::Sent { saved: 1.., .. }
-        );
-        let is_outdated = matches!(
-            reply,
-            Reply::Declined(
-                Refusal::Stale
-                    | Refusal::Behind
-                    | Refusal::SlotsMissing
-                    | Refusal::NotOwner
-                    | Refusal::Lost(_)
-            )
-        );
-        let refusal = match reply {
-            Reply::Declined(refusal) | Reply::Sent { rest: Some(NotSaved::Refused(refusal)), .. } => {
-                Some(refusal)
-            }
-            _ => None,
-        };
-        // These say nothing of the request.
-        let refusal = refusal.filter(|refusal| {
-            !matches!(
-                refusal,
-                Refusal::NoQuorum
-                    | Refusal::Elsewhere(_)
-                    | Refusal::Damaged
-                    | Refusal::Busy { .. }
-                    | Refusal::AwaitsLocks
-            )
-        });
-        let is_refused = refusal.is_some();
-        self.0.changes.borrow_mut().groups = true;
-        if let (TaskName::Group(key), Reply::Declined(Refusal::Lost(era))) = (task.name, reply) {
-            self.hear_refusal(&key, *era)?;
-        }
-        match (task.name, &task.request.op, reply) {
-            (TaskName::Lock(person), op, _) if is_done || is_refused => {
-                return self.0.locks().take_reply(person, op, refusal);
-            }
-            (TaskName::Book, Op::PutRecord(put), _) if is_done || is_outdated => {
-                self.0.staff().book_put_answered(put, is_done)?
-            }
-            (TaskName::Notice(place), ..) if refusal == Some(&Refusal::Revoked) => {
-                return self.notice_met_revocation(place).map(|()| Answered::Done);
-            }
-            (TaskName::Group(key), Op::PutRecord(put) | Op::PutIn(_, put) | Op::PutRival(_, put), _)
-                if is_done && !put.last =>
-            {
-                self.update(&key, |kept| kept.tracker.piece_taken(put))?;
-            }
-            (TaskName::Group(key), Op::PutRecord(put) | Op::PutIn(_, put) | Op::PutRival(_, put), _)
-                if is_done || is_outdated =>
-            {
-                self.step_in(&key, |tracker, cx| tracker.put_answered(cx, put, is_done))?;
-            }
-            (
-                TaskName::Group(key),
-                Op::PutRecord(put) | Op::PutIn(_, put),
-                Reply::Declined(Refusal::RecordFull),
-            ) => {
-                self.step_in(&key, |tracker, cx| tracker.put_too_large(cx, put))?;
-            }
-            (TaskName::List, Op::PutRecord(put), _) if is_done || is_outdated => {
-                self.list_put_answered(put, is_done)?
-            }
-            (TaskName::List, Op::Fetch(_), Reply::Page(page)) => self.take_list_mark(page.loss)?,
-            (TaskName::Answers, _, Reply::Probed(answered)) => self.take_answers(&task.places, answered)?,
-            (TaskName::SafetyReply(id), ..) if is_done || is_refused => {
-                self.0.safety_calls().take_outcome(id, refusal.filter(|_| !is_done))?
-            }
-            (TaskName::Notice(place), ..) if is_done || is_refused => {
-                self.notice_answered(place, refusal.filter(|_| !is_done))?
-            }
-            _ => {}
-        }
-        // After these a record's writer has something else to try.
-        let goes_on = match task.name {
-            TaskName::Group(_) => is_outdated || *reply == Reply::Declined(Refusal::RecordFull),
-            TaskName::List | TaskName::Book => is_outdated,
-            _ => false,
-        };
-        Ok(match is_done {
-            true => Answered::Done,
-            false if is_refused && !goes_on => Answered::Refused,
-            false => Answered::Again,
-        })
-    }
-
-    fn take_pages(
+    pub(super) fn take_pages(
         self,
         key: &PublicKey,
         known: Known,
@@ -413,7 +156,7 @@ impl Groups<'_> {
         Ok(!kept.tracker.is_in_doubt() && kept.tracker.is_changing() && !self.0.are_names_settled()?)
     }
 
-    fn group_task(self, mut kept: Kept) -> Result<Option<Task>> {
+    pub(super) fn group_task(self, mut kept: Kept) -> Result<Option<Task>> {
         if self.awaits_names(&kept)? {
             return Ok(None);
         }

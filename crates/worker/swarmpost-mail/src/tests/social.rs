@@ -66,19 +66,19 @@ fn released_keys_are_read_one_set_at_a_time_however_many_come() {
 /// Answers every request for a lock, the list or a group's record.
 fn serve_records(device: &Device, swarm: &mut BTreeMap<MailboxId, Held>) {
     let mut serve = |tx: &Tx| {
-        let mut names = tx.groups().tasks(0)?.into_iter().map(|(name, _)| name);
+        let mut names = tx.jobs().tasks(0)?.into_iter().map(|(name, _)| name);
         let Some(name) =
             names.find(|name| matches!(name, TaskName::Group(_) | TaskName::List | TaskName::Lock(_)))
         else {
             return Ok(false);
         };
-        let Some(task) = tx.groups().task(name)? else { return Ok(true) };
+        let Some(task) = tx.jobs().task(name)? else { return Ok(true) };
         let held = swarm.entry(task.request.mailbox).or_default();
         match &task.request.op {
-            Op::GetRecord(known) => tx.groups().take_record(&task, held.pages(known, 0).collect())?,
+            Op::GetRecord(known) => tx.jobs().take_record(&task, held.pages(known, 0).collect())?,
             Op::PutRecord(put) | Op::PutIn(_, put) => {
                 held.apply(put);
-                tx.groups().take_reply(&task, &Reply::RecordPut)?
+                tx.jobs().take_reply(&task, &Reply::RecordPut)?
             }
             other => panic!("{other:?}"),
         };
@@ -147,12 +147,12 @@ fn a_post_that_was_held_counts_as_untried_once_its_group_is_in_order() {
     // The swarm has no record, and no room for one.
     let answer = || {
         device.with(|tx| {
-            let task = tx.groups().task(TaskName::Group(group))?.unwrap();
+            let task = tx.jobs().task(TaskName::Group(group))?.unwrap();
             let none =
                 RecordPage { record: None, lacking: Default::default(), oldest: 0, slots: vec![], end: true };
             match task.request.op.is_read() {
-                true => tx.groups().take_record(&task, vec![none]).map(drop),
-                false => tx.groups().take_reply(&task, &Reply::Declined(Refusal::RecordFull)).map(drop),
+                true => tx.jobs().take_record(&task, vec![none]).map(drop),
+                false => tx.jobs().take_reply(&task, &Reply::Declined(Refusal::RecordFull)).map(drop),
             }
         })
     };

@@ -7,6 +7,7 @@ mod change;
 mod copies;
 mod history;
 mod hooks;
+mod job;
 mod late_timers;
 mod link;
 mod long_texts;
@@ -20,6 +21,7 @@ use serde::{Deserialize, Serialize};
 
 pub use backup::{BACKUP_WINDOW_BYTES, BackupPlace, Restoring, Tally, is_backup};
 pub(crate) use hooks::Hooks;
+pub(crate) use job::Copies;
 pub use link::Grant;
 pub use presence::OtherDevice;
 

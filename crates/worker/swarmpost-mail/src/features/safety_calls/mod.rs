@@ -5,6 +5,7 @@
 mod board;
 mod carrying;
 mod heard;
+mod job;
 mod judging;
 mod listing;
 mod released;
@@ -24,6 +25,7 @@ use swarmpost_store::{Body, Record, Setting};
 
 pub use board::{Board, BoardEntry, BoardVersion, Headcount, Safety};
 pub(crate) use carrying::Shared;
+pub(crate) use job::ReplyJob;
 pub use listing::{AnswerState, OwnAnswer, SafetyCall};
 use replies::Answers;
 pub(crate) use replies::Reply;

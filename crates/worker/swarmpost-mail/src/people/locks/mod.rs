@@ -3,8 +3,11 @@
 //! For each, the device offers the swarm what it knows and looks at what came of that, until the swarm lacks nothing.
 //! `docs/protocol/staff.md` explains them.
 
+mod job;
 mod own;
 mod rivals;
+
+pub(crate) use job::LockJob;
 
 use std::collections::{BTreeMap, BTreeSet};
 
