@@ -190,6 +190,7 @@ class Board:
     people: list[BoardEntry]
     incomplete: bool
     """Whether answers may be missing."""
+    mailbox_was_full: bool
     partial: bool
     left_out: int
     unknown_left_out: int

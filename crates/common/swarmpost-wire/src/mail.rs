@@ -17,6 +17,8 @@ pub const MARKED: Extra<Marked> = Extra::new(16);
 pub const SKIP_THROUGH: Extra<u64> = Extra::new(17);
 /// With [`Op::Parts`]: for each range, where its first part is cut off, if it is.
 pub const PART_ENDS: Extra<Vec<Option<u16>>> = Extra::new(24);
+/// With a page, once that is not [`Room::Enough`]: [`Page::room`].
+pub const ROOM: Extra<Room> = Extra::new(26);
 
 /// One onion's request. It names one mailbox.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -444,6 +446,7 @@ impl Reply {
         }
         page.handed_over = extras.get(crate::dates::HANDED_OVER).unwrap_or_default();
         page.handed_over.truncate(count);
+        page.room = extras.get(ROOM).unwrap_or_default();
     }
 
     /// If `encoded` is the start of a [`Reply::Part`] with a body: which part it is, and its body so far.
@@ -490,12 +493,55 @@ pub struct Page {
     pub age_seconds: u32,
     /// Seconds until the first item may expire, so that a reader can warn of it. Zero on an empty page.
     pub expires_in_seconds: u32,
+    /// What more the mailbox takes. It travels as [`ROOM`].
+    #[serde(skip)]
+    pub room: Room,
     /// When each item was saved, or nothing if the member does not say. It travels as [`crate::dates::SAVED_AT`].
     #[serde(skip)]
     pub saved_at: Vec<WallTime>,
     /// The numbers of the items that a member has brought back after a loss. It travels as [`crate::dates::HANDED_OVER`].
     #[serde(skip)]
     pub handed_over: Vec<u64>,
+}
+
+/// How a mailbox stands to its quota. Past that it has a reserve for short messages, such as calls for help. The
+/// variants' names are their JSON.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Room {
+    /// Over a tenth of the quota is free.
+    #[default]
+    Enough,
+    /// Large files may be refused.
+    Little,
+    /// Only short messages are taken.
+    OnlyShort,
+    /// Even those may be refused.
+    Exhausted,
+}
+
+impl Room {
+    /// The largest head without parts that may use the reserve. A roll call's longest order fits.
+    pub const SHORT_BYTES_MAX: u64 = 4096;
+    /// A roll call's longest answer, padded.
+    const ANSWER_BYTES_MAX: u64 = 1280;
+
+    /// Under the usual quota it holds a receipt and an answer from each of 60,000 people.
+    pub fn reserve(quota: u64) -> u64 {
+        quota / 128
+    }
+
+    /// That of a mailbox against whose `quota` so many bytes count.
+    pub fn of(held: u64, quota: u64) -> Self {
+        match quota.saturating_sub(held) {
+            free if free > quota / 10 => Self::Enough,
+            free if free > Self::SHORT_BYTES_MAX => Self::Little,
+            _ if held + Self::ANSWER_BYTES_MAX <= quota.saturating_add(Self::reserve(quota)) => {
+                Self::OnlyShort
+            }
+            _ => Self::Exhausted,
+        }
+    }
 }
 
 impl Page {

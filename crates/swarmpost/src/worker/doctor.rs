@@ -60,6 +60,9 @@ pub async fn doctor(session: &Session, patience: Patience) -> anyhow::Result<()>
         let client = session.connect(&home)?;
         client.set_online(true);
         report.add("clock", clock(&client)?)?;
+        if let Some(text) = super::warnings::describe_room(client.call(ask::GetRoom {})?) {
+            report.add("quota", Finding::Problem(text))?;
+        }
         if report.add("link", link(&client, patience).await)? {
             report.add("mailbox", mailbox(&client, patience).await)?;
         }

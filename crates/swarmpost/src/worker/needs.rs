@@ -35,6 +35,9 @@ fn describe(need: &Need) -> String {
         NeedKind::Help => {
             format!("{many} in need of help in {name}. See `swarmpost roll-call board {number}`")
         }
+        NeedKind::MailboxFull => {
+            "your mailbox is full. Run `swarmpost sync`, and then `swarmpost drop`".to_owned()
+        }
         NeedKind::RollCall => format!(
             "a roll call in {name}. Answer `swarmpost roll-call safe {number}` or `swarmpost roll-call need-help {number}`"
         ),

@@ -304,24 +304,33 @@ fn board(client: &Handle, output: Output, viewing: Viewing) -> anyhow::Result<()
         format!("\nVersion {} of {}, held by {}{words}", it.number, words::time(it.issued_at), it.held_by)
     });
     let text = format!(
-        "{}{}\nNeed help: {}.  Silent: {}.  Have it: {}.  Safe: {}.",
+        "{}{}\nNeed help: {}.  Silent: {}.{}  Have it: {}.  Safe: {}.",
         describe(call),
         String::from_iter(versions),
         counts.needs_help,
         counts.silent,
+        if counts.unreachable > 0 {
+            format!("  Unreachable: {}.", counts.unreachable)
+        } else {
+            String::new()
+        },
         counts.has_it,
         counts.safe
     );
     let fields = json!({
         "call": call, "as_of": call.as_of, "versions": board.versions, "counts": counts, "partial": board.partial, "incomplete": board.incomplete,
-        "left_out": board.left_out, "unknown_left_out": board.unknown_left_out,
+        "mailbox_was_full": board.mailbox_was_full, "left_out": board.left_out, "unknown_left_out": board.unknown_left_out,
     });
     output.result("board", &fields, text)?;
     board
         .people
         .iter()
         .try_for_each(|person| output.result("board_entry", person, describe_person(person)))?;
-    if board.incomplete {
+    if board.mailbox_was_full {
+        output.note("Answers may be missing, calls for help too: your mailbox has been too full to take them. Once it has room, each comes when its sender next connects.");
+    }
+    super::warnings::Warnings::new(output).tell_room(client)?;
+    if board.incomplete && !board.mailbox_was_full {
         output.note("Answers may be missing: mail expired, or was lost or dropped, before this device fetched it, or it has yet to sync, or a sign-out or revocation is being checked, or you are no longer an admin, or a member has a later version of the order, or somebody says \"safe\" whom it does not know as a member.");
     }
     if board.unknown_left_out > 0 {
@@ -393,6 +402,6 @@ fn describe_person(person: &BoardEntry) -> String {
     let details = String::from_iter(
         details.into_iter().flatten().filter(|it| !it.is_empty()).map(|it| format!("  {it}")),
     );
-    let name = person.name.as_ref().unwrap_or(&person.address);
-    format!("{:<10}  {name}{details}{}", person.state.words(), indented(&person.note))
+    let name = person.name.as_deref().or(person.address.as_deref()).unwrap_or_default();
+    format!("{:<11}  {name}{details}{}", person.state.words(), indented(&person.note))
 }

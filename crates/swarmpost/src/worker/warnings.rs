@@ -12,12 +12,24 @@ use swarmpost_client::{Error, Handle, Loss, Row};
 use super::owed;
 use super::words::{count, time};
 use crate::output::Output;
+use swarmpost_client::social::Room;
 
 /// A worker may be days from the next link, so the warning has to come early.
 const EXPIRY_WARNING: Duration = Duration::from_hours(4 * 24);
 const EXPIRY_REMINDER: Duration = Duration::from_hours(24);
 
 const LOSS: &str = "warning: a swarm that holds your mail has given some up after a failure. You get all that it still has, and the rest as its senders connect; ask for anything that does not come";
+
+/// Unless the worker's mailbox has enough.
+pub fn describe_room(room: Room) -> Option<String> {
+    let state = match room {
+        Room::Enough => return None,
+        Room::Little => "nearly full, and may refuse large files",
+        Room::OnlyShort => "full, and takes only short messages for a while",
+        Room::Exhausted => "full, and refuses all mail, even calls for help",
+    };
+    Some(format!("your mailbox is {state}. Run `swarmpost sync`, and then `swarmpost drop`"))
+}
 
 /// Says each thing once, however often it is asked to look.
 pub struct Warnings {
@@ -30,11 +42,19 @@ pub struct Warnings {
     expiring: Option<(WallTime, u64)>,
     /// Whether it has told of strangers' mail that still waits for room.
     is_crowded: bool,
+    room: Room,
 }
 
 impl Warnings {
     pub fn new(output: Output) -> Self {
-        Self { output, read: Vec::new(), standing: Default::default(), expiring: None, is_crowded: false }
+        Self {
+            output,
+            read: Vec::new(),
+            standing: Default::default(),
+            expiring: None,
+            is_crowded: false,
+            room: Room::Enough,
+        }
     }
 
     pub fn tell(&mut self, client: &Handle) -> Result<(), Error> {
@@ -66,7 +86,17 @@ impl Warnings {
             self.tell_of_groups(client)?;
         }
         self.tell_crowded(client)?;
+        self.tell_room(client)?;
         self.tell_expiring(client)
+    }
+
+    pub fn tell_room(&mut self, client: &Handle) -> Result<(), Error> {
+        let room = client.call(ask::GetRoom {})?;
+        if let Some(text) = describe_room(room).filter(|_| self.room < room) {
+            self.output.notice("mailbox_full", &json!({ "room": room }), format!("warning: {text}"));
+        }
+        self.room = room;
+        Ok(())
     }
 
     fn tell_crowded(&mut self, client: &Handle) -> Result<(), Error> {

@@ -315,7 +315,8 @@ impl Reading {
         };
         let Some(front) = self.front.open.as_mut().filter(is_joined) else { return Ok(false) };
         let Cursor { number: after, tag } = backlog.cursor;
-        let (end, mut passed) = (Page { after, tag, end: true, ..Page::default() }, Vec::new());
+        let (end, mut passed) =
+            (Page { after, tag, end: true, room: tx.room()?, ..Page::default() }, Vec::new());
         self.is_ahead = !front.take_page(tx, self.mailbox, &end, &mut passed)?;
         passed.into_iter().for_each(|page| network.emit(Event::Page(page)));
         Ok(!self.is_ahead)

@@ -5,7 +5,7 @@ use swarmpost_envelope::Address;
 use swarmpost_map::{Epochs, Map};
 use swarmpost_store::{Mailbox, Record};
 use swarmpost_wire::custody::Stub;
-use swarmpost_wire::mail::Page;
+use swarmpost_wire::mail::{Page, Room};
 
 use crate::letters::hooks::Feature;
 use crate::letters::stored;
@@ -62,6 +62,19 @@ impl Feature for RollCalls {
 
     fn emptied(&self, tx: &Tx, conversation: &PublicKey) -> Result<()> {
         tx.safety_calls().forget_all_in(conversation)
+    }
+
+    fn page_came(&self, tx: &Tx, mailbox: &Mailbox, page: &Page) -> Result<()> {
+        if mailbox.name != tx.identity().mailbox() {
+            return Ok(());
+        }
+        // The last page may have come ahead of the others. Only an end says that there is more room than before.
+        tx.note_room(page.room.max(tx.room()?))?;
+        if page.room == Room::Exhausted { tx.safety_calls().note_no_room() } else { Ok(()) }
+    }
+
+    fn reached_end(&self, tx: &Tx, mailbox: &Mailbox, page: &Page) -> Result<()> {
+        self.page_came(tx, mailbox, page)
     }
 }
 

@@ -8,6 +8,7 @@ use swarmpost_base::WallTime;
 use swarmpost_map::Invite;
 use swarmpost_store::{Mailbox, Setting};
 use swarmpost_wire::link::Interference;
+use swarmpost_wire::mail::Room;
 
 use crate::letters::sent::echoes_of;
 use crate::{Error, Result, Tx};
@@ -15,6 +16,7 @@ use crate::{Error, Result, Tx};
 const DEVICE: Setting<u32> = Setting::new("device");
 const INVITE: Setting<Invite> = Setting::new("invite");
 const USAGE: Setting<Usage> = Setting::new("usage");
+const ROOM: Setting<Room> = Setting::new("room in the mailbox");
 const LAST_SYNC: Setting<WallTime> = Setting::new("last sync");
 const TCP_ONLY: Setting<bool> = Setting::new("tcp only");
 const INTERFERENCE: Setting<(WallTime, Interference)> = Setting::new("interference");
@@ -172,6 +174,15 @@ impl Tx<'_> {
         let is_first = !self.has_synced()?;
         self.set_setting(LAST_SYNC, &self.wall())?;
         if is_first { self.groups().start_moved() } else { Ok(()) }
+    }
+
+    /// What more the worker's own mailbox took when it was last read to its end.
+    pub fn room(&self) -> Result<Room> {
+        Ok(self.setting(ROOM)?.unwrap_or_default())
+    }
+
+    pub(crate) fn note_room(&self, room: Room) -> Result<()> {
+        if room == self.room()? { Ok(()) } else { self.set_setting(ROOM, &room) }
     }
 
     pub(crate) fn last_sync(&self) -> Result<Option<WallTime>> {

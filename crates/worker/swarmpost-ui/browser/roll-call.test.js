@@ -1,10 +1,12 @@
 // A roll call from both ends, and the list of what needs the worker, on a phone's screen.
 
 import assert from "node:assert/strict";
+import { randomBytes } from "node:crypto";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 
-import { newWorker, start } from "./setting.js";
+import { newWorker, start, world } from "./setting.js";
+import { run } from "./world.js";
 
 const ORDER = "Leave Goma by the north road before 14:00. The bridge at Sake is closed.";
 const PHONE = { width: 360, height: 640 };
@@ -168,4 +170,28 @@ test("a caller corrects and closes an order, and the board says who has which ve
   await page.locator("#board-as-of", { hasText: "Closed" }).waitFor();
   amina.run("sync");
   assert.equal(amina.run("roll-call", "list")[0].closed, true);
+});
+
+test("a caller is told that their mailbox is full, still gets a call for help, and makes room", async (context) => {
+  const { me, amina, page, answer, button, screenshot } = await start(context);
+  await page.setViewportSize(PHONE);
+  run("network", "--dir", world.network, "set", "--mailbox-bytes", "200000");
+  me.run("group", "create", "Clinic", "Amina", "--wait");
+  const fits = (/** @type {number} */ bytes) => {
+    const text = randomBytes(bytes).toString("base64");
+    const [{ state, row }] = amina.run("send", "Me", text, "--timeout", "3");
+    if (state !== "saved") amina.run("cancel", String(row));
+    return state === "saved";
+  };
+  for (const bytes of [45_000, 12_000, 4500]) while (fits(bytes));
+  await page.locator("#room", { hasText: "full" }).waitFor();
+  me.run("roll-call", "start", "Clinic", ORDER, "--wait");
+  amina.run("sync");
+  amina.run("roll-call", "need-help", "--wait");
+  await page.locator("#roll-calls", { hasText: "1 in need of help" }).waitFor();
+  await screenshot("mailbox-full");
+  await page.locator("#make-room").click();
+  await answer("Make room");
+  await button("Make room").waitFor({ state: "hidden" });
+  assert.ok(fits(45_000));
 });

@@ -92,6 +92,7 @@ import { shell } from "./shell.js";
  * @property {number | null} files_expire_at
  * @property {number} expired
  * @property {number} dropped
+ * @property {"enough" | "little" | "only_short" | "exhausted"} room
  * @property {number} losses
  * @property {number} unopened
  * @property {number} messages_left

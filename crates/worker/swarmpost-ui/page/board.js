@@ -8,7 +8,7 @@ import { save } from "./save.js";
 /**
  * @typedef {object} Person
  * @property {keyof STATES} state
- * @property {string} address
+ * @property {string | null} address
  * @property {string | null} name
  * @property {string | null} staff_id
  * @property {string | null} office
@@ -31,12 +31,13 @@ import { save } from "./save.js";
  * @property {Record<string, number>} counts
  * @property {boolean} partial
  * @property {boolean} incomplete
+ * @property {boolean} mailbox_was_full
  * @property {number} unknown_left_out
  * @property {Person[]} people
  * @property {number} left_out
  */
 
-const STATES = { needs_help: "Need help", silent: "Silent", has_it: "Have it", safe: "Safe" };
+const STATES = { needs_help: "Need help", silent: "Silent", unreachable: "Unreachable", has_it: "Have it", safe: "Safe" };
 const PAGE_PEOPLE = 50;
 /** A large board is slow to make, and must leave the core time to take answers in. */
 const REST_FACTOR = 4;
@@ -105,7 +106,7 @@ const refresh = attempt(async () => {
 });
 
 /** @param {Board} board */
-function show({ call: one, versions, counts, partial, incomplete, people, left_out, unknown_left_out }) {
+function show({ call: one, versions, counts, partial, incomplete, mailbox_was_full, people, left_out, unknown_left_out }) {
   const deleted = "It was deleted here, so this has only those who have replied since.";
   find("p", "board-order").textContent = partial ? deleted : one.text;
   const isUnsent = ["queued", "unknown", "refused"].includes(one.state ?? "");
@@ -124,11 +125,12 @@ function show({ call: one, versions, counts, partial, incomplete, people, left_o
   find("button", "correct").onclick = () => askForCorrection(one.closed ? "" : (one.text ?? ""));
   const warnings = [
     isUnsent && "Your latest post to this roll call is not sent yet.",
-    incomplete && "Answers may be missing: this device has missed some mail, or you are no longer an admin.",
+    mailbox_was_full && "Answers may be missing, calls for help too: your mailbox has been too full to take them.",
+    incomplete && !mailbox_was_full && "Answers may be missing: this device has missed some mail, or you are no longer an admin.",
     unknown_left_out && `${unknown_left_out} more unknown addresses ask for help. Somebody may be making them up.`,
   ].filter(Boolean);
   find("p", "board-warnings").textContent = warnings.join(" ");
-  const totals = Object.entries(STATES).map(([state, words]) => ({ state, words, many: counts[state] }));
+  const totals = Object.entries(STATES).map(([state, words]) => ({ state, words, many: counts[state] })).filter(({ state, many }) => many || state !== "unreachable");
   showAll(find("ul", "board-counts"), totals, ({ state, words, many }) =>
     make("li", { className: state }, make("strong", {}, many.toLocaleString()), ` ${words}`),
   );
@@ -146,21 +148,21 @@ function show({ call: one, versions, counts, partial, incomplete, people, left_o
 function draw(person) {
   const { name, address, staff_id, office, answered_at, note, position, member, disputed, has_written } = person;
   const details = [staff_id, office, answered_at && time(answered_at)].filter(Boolean).join(" · ");
-  const isOutdated = person.state === "silent" || person.state === "has_it";
+  const isOutdated = person.state !== "needs_help" && person.state !== "safe";
   const remarks = [
     person.behind && `Has only version ${person.version}.`,
     isOutdated && !!person.answered_version && `Said safe to version ${person.answered_version}.`,
-    !member && "Not in the group.",
+    !member && (address ? "Not in the group." : "Has not enrolled."),
     disputed && "A revoked or uninformed device of theirs says safe.",
     has_written && "Has written to you since.",
-    person.revoked && "Revoked, so this may be a thief’s word.",
+    person.revoked && (answered_at ? "Revoked, so this may be a thief’s word." : "Revoked."),
     person.signed_out && "From a signed-out device, so this may be a thief’s word.",
     ...person.earlier.map((said) => `Also said: ${said.note} ${Object.values(said.position ?? {}).join(", ")}`),
   ];
   return make(
     "li",
     { className: "person" },
-    make("bdi", {}, nameOr(name, address)),
+    make("bdi", {}, nameOr(name, address ?? "")),
     make("small", {}, details),
     !!note && make("p", { dir: "auto" }, note),
     position && make("p", {}, make("code", {}, `${position.latitude}, ${position.longitude}`)),

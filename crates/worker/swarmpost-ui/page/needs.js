@@ -8,7 +8,7 @@ import { aimAt } from "./thread.js";
 
 /**
  * @typedef {object} Need
- * @property {"help" | "roll_call" | "refused_answer" | "urgent" | "refused"} kind
+ * @property {"help" | "mailbox_full" | "roll_call" | "refused_answer" | "urgent" | "refused"} kind
  * @property {string} key
  * @property {string} name
  * @property {number} count
@@ -35,6 +35,7 @@ export function showNeeds(latest) {
 function draw({ kind, key, name, count: many, row, text, roll_call }) {
   const what = {
     help: `${many.toLocaleString()} in need of help`,
+    mailbox_full: "Your mailbox is full",
     roll_call: "Roll call",
     refused_answer: "Your answer is refused",
     urgent: count(many, "urgent message"),
@@ -43,10 +44,12 @@ function draw({ kind, key, name, count: many, row, text, roll_call }) {
   const onclick = () => {
     dialog.close();
     if (kind === "help" && roll_call) return openBoard(roll_call);
+    if (kind === "mailbox_full") return find("button", "make-room").click();
     if (row !== null) aimAt(key, row);
     go(key);
   };
-  const lines = [make("strong", { className: "warning" }, what), make("bdi", {}, name), make("bdi", {}, text)];
+  const about = kind === "mailbox_full" ? ["Make room"] : [name, text];
+  const lines = [make("strong", { className: "warning" }, what), ...about.map((line) => make("bdi", {}, line))];
   return make("li", {}, make("button", { type: "button", onclick }, ...lines));
 }
 

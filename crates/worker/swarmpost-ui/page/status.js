@@ -3,6 +3,7 @@
 import { find } from "./dom.js";
 import { count, size, time } from "./format.js";
 import { noteOf, setNote, writeNotes } from "./notes.js";
+import { showRoom } from "./room.js";
 
 /** @import { State } from "./api.js" */
 
@@ -32,6 +33,7 @@ export function showStatus(state, trouble) {
   ];
   find("span", "progress-text").textContent = `Catching up: ${left.filter(Boolean).join(" and ")} to go`;
 
+  showRoom(state);
   const outbox = [
     queued > progress.owed && `${queued - progress.owed} queued`,
     // Some of it may have been refused, which its list says.

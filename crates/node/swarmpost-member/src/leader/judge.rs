@@ -9,7 +9,7 @@ use swarmpost_base::{
 };
 use swarmpost_wire::held::RecordError;
 use swarmpost_wire::mail::{
-    Cursor, Found, Item, ItemId, ItemKind, Lane, NotSaved, Refusal, Reply, Sought, Tag,
+    Cursor, Found, Item, ItemId, ItemKind, Lane, NotSaved, Refusal, Reply, Room, Sought, Tag,
 };
 
 use super::{Desk, Verdict};
@@ -242,6 +242,8 @@ impl Desk<'_> {
         let free = self.free_bytes(mailbox);
         match item.kind {
             ItemKind::Head { .. } | ItemKind::LabelledHead { .. } => {
+                let is_short = parts.is_empty() && bytes <= Room::SHORT_BYTES_MAX;
+                let free = if is_short { self.free_bytes_with(mailbox, Room::reserve(quota)) } else { free };
                 bytes + parts.iter().map(|part| u64::from(part.bytes)).sum::<u64>() <= free
             }
             ItemKind::Part { index } => {
@@ -258,6 +260,10 @@ impl Desk<'_> {
     }
 
     fn free_bytes(&self, mailbox: &MailboxId) -> u64 {
+        self.free_bytes_with(mailbox, 0)
+    }
+
+    fn free_bytes_with(&self, mailbox: &MailboxId, reserve: u64) -> u64 {
         let proposed = self.leader.draft.tail(mailbox).map_or(0, |tail| tail.charge);
         // Lost mail that goes again may be some that its reader had dropped. It must not keep new mail out.
         let is_healing = self.custody().is_some_and(|it| it.epochs.is_healing(self.network.roster.time()));
@@ -265,6 +271,7 @@ impl Desk<'_> {
         self.rules()
             .mailbox_bytes_max
             .saturating_mul(quotas)
+            .saturating_add(reserve)
             .saturating_sub(self.ledger.mailbox(mailbox).map_or(0, |mailbox| mailbox.bytes()) + proposed)
     }
 

@@ -4,7 +4,7 @@ use swarmpost_base::Extras;
 use swarmpost_map::{EpochName, Epochs};
 use swarmpost_wire::custody::{EPOCH_NAMES, FIRST_NEW, READS_IN, SHOWN_IN};
 use swarmpost_wire::dates::{HANDED_OVER, SAVED_AT};
-use swarmpost_wire::mail::{Lane, Page, Reply};
+use swarmpost_wire::mail::{Lane, Page, ROOM, Reply};
 
 use super::source::Source;
 
@@ -47,6 +47,12 @@ impl Fork {
 
     /// What goes with `reply`. A reader keeps only the last extras, so any repeat what it has been told.
     pub fn extras_for(&mut self, reply: &Reply) -> Option<Extras> {
+        if let Reply::Page(page) = reply
+            && page.room != self.told.get(ROOM).unwrap_or_default()
+        {
+            self.told.set(ROOM, &page.room);
+            self.is_news = true;
+        }
         let is_news = std::mem::take(&mut self.is_news);
         match reply {
             Reply::Page(page) if self.latest.is_some() && !page.items.is_empty() => {

@@ -168,6 +168,7 @@ impl Pages {
             loss: source.loss(),
             age_seconds: seconds(age),
             expires_in_seconds: seconds(life.saturating_sub(age)),
+            room: source.room(),
             saved_at: slots.iter().map(|(_, slot)| source.saved_at(slot)).collect(),
             handed_over: slots
                 .iter()

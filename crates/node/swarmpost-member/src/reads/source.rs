@@ -5,7 +5,7 @@ use std::time::Duration;
 use swarmpost_base::{MailboxId, Moment, Now, ShardId, WallTime};
 use swarmpost_replica::{Freshness, ReadError, Replicas};
 use swarmpost_wire::keeping::Age;
-use swarmpost_wire::mail::{Cursor, Item, ItemId, Lane, LossMark, Refusal};
+use swarmpost_wire::mail::{Cursor, Item, ItemId, Lane, LossMark, Refusal, Room};
 use swarmpost_wire::record::{TURNS_MAX, Turn};
 
 use super::cache::{Body, Cache, Key};
@@ -110,6 +110,11 @@ impl Source<'_> {
 
     pub fn loss(&self) -> Option<LossMark> {
         crate::custody::loss_mark(self.replicas.history(self.shard)?, self.ledger.custody())
+    }
+
+    pub fn room(&self) -> Room {
+        let (mailbox, rules) = (self.ledger.mailbox(self.mailbox), self.ledger.rules());
+        mailbox.zip(rules).map_or(Room::Enough, |(it, rules)| Room::of(it.bytes(), rules.mailbox_bytes_max))
     }
 
     pub fn is_hopeless(&self, freshness: Freshness) -> bool {

@@ -1,5 +1,6 @@
 //! An organisation on real engines: enrolling, seizures and revocations, beside swarms' losses and old backups.
 
+mod accounting;
 mod boards;
 mod cases;
 mod claims;
@@ -40,7 +41,16 @@ struct Org {
 impl Org {
     /// The first `N` of [`NAMES`] have enrolled, under IDs that are their places. All are in one team.
     fn of<const N: usize>(seed: u64, swarms: usize) -> (Self, [Worker; N]) {
-        let layout = Layout { storage: 5 * swarms, shards: 2 * swarms as u32, ..World::layout_for_groups() };
+        Self::with_policy(seed, swarms, World::layout_for_groups().policy)
+    }
+
+    fn with_policy<const N: usize>(
+        seed: u64,
+        swarms: usize,
+        policy: swarmpost_map::Policy,
+    ) -> (Self, [Worker; N]) {
+        let layout =
+            Layout { storage: 5 * swarms, shards: 2 * swarms as u32, policy, ..World::layout_for_groups() };
         let mut world = World::new(shifted(seed), layout);
         world.allow_groups();
         let rows = (0..N).map(|place| format!("{place},{},Goma,{TEAM}\n", NAMES[place]));

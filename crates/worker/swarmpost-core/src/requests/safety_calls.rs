@@ -1,7 +1,7 @@
 //! Roll calls: asking a group who is safe, and answering.
 
 use swarmpost_base::Now;
-use swarmpost_mail::social::{Answer, AnswerState, Board, Position, SafetyCall};
+use swarmpost_mail::social::{Answer, AnswerState, Board, Position, Room, SafetyCall};
 use swarmpost_mail::{Result, Tx};
 
 use super::Who;
@@ -37,6 +37,11 @@ queries!(
     /// Whether the worker is known to have another device, which may have given a later order.
     fn HasOtherDevices(tx: &Tx) -> Result<bool> {
         tx.has_other_devices()
+    }
+
+    /// What more the worker's own mailbox took when it was last read.
+    fn GetRoom(tx: &Tx) -> Result<Room> {
+        tx.room()
     }
 
     /// A position as people type it.

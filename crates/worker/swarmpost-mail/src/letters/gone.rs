@@ -64,6 +64,10 @@ impl Incoming<'_> {
 
     /// Hears that the swarm has made a drop.
     pub fn dropped(&self, point: &DropPoint) -> Result<()> {
+        // The next page says if too little has gone.
+        if point.outcome.kept == 0 {
+            self.0.note_room(Default::default())?;
+        }
         self.0.set_setting(LAST_DROP, &point.outcome)
     }
 

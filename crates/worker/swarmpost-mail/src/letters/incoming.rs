@@ -139,6 +139,7 @@ impl Incoming<'_> {
         }
         if page.end && *name == tx.identity().mailbox() {
             tx.note_sync()?;
+            tx.note_room(page.room)?;
         }
         if is_end && mailbox.losses > 0 {
             tx.db.remove_setting(signs_of(name))?;

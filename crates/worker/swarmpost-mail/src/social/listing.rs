@@ -372,6 +372,9 @@ impl Tx<'_> {
                 State::Failed if entry.loss.is_some() => Some(ID_TAKEN.to_owned()),
                 // No swarm said that: it is how a held post is kept.
                 State::Refused(Refusal::NotOwner) if is_waiting => Some(WAS_HELD.to_owned()),
+                State::Refused(refusal @ Refusal::MailboxFull) if about.group.is_some() => {
+                    Some(format!("{refusal}; {GROUP_FULL}"))
+                }
                 State::Refused(refusal) => Some(refusal.to_string()),
                 State::Abandoned => Some("it may have been delivered".to_owned()),
                 _ => None,
@@ -383,6 +386,7 @@ impl Tx<'_> {
 /// A message that has waited no longer needs no excuse.
 const USUAL_WAIT: std::time::Duration = std::time::Duration::from_secs(3);
 const AWAITS_LIST: &str = "after an upgrade, it goes once this device has fetched your contacts and groups";
+const GROUP_FULL: &str = "a group gets room as its posts expire, when an admin removes a member, or when the operator raises the quota";
 const WAS_HELD: &str = "it had to wait for the group's keys, and is tried again at the next sync";
 const LOST: &str = "the network lost it";
 const AWAITS_ALLOWANCE: &str = "the network lost it, and low-data mode allows such files 1 MB a day";

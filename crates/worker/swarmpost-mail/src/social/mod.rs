@@ -44,6 +44,7 @@ pub use missed::Missed;
 pub use needs::{Need, NeedKind};
 pub use progress::Progress;
 pub use swarmpost_store::{Preparation, Problem, Unqueued};
+pub use swarmpost_wire::mail::Room;
 
 use crate::{Draft, Result, Row, State, Tx};
 

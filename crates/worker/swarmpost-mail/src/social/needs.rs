@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use swarmpost_base::PublicKey;
 use swarmpost_envelope::Address;
 
-use super::{AnswerState, SafetyCall};
+use super::{AnswerState, Room, SafetyCall};
 use crate::{Result, Row, Tx};
 
 /// In one conversation. Each has to be opened.
@@ -39,6 +39,8 @@ pub struct Need {
 pub enum NeedKind {
     /// People have asked for help in the worker's roll call.
     Help,
+    /// The worker's own mailbox takes only short messages, or none.
+    MailboxFull,
     /// A roll call waits for the worker's answer.
     RollCall,
     /// The worker's answer to one has been refused.
@@ -80,6 +82,19 @@ impl Tx<'_> {
     /// The most pressing first.
     pub fn needs(&self) -> Result<Vec<Need>> {
         let mut all = Vec::from_iter(self.safety_calls().list()?.iter().filter_map(Need::of_call));
+        if self.room()? >= Room::OnlyShort {
+            let me = self.identity().address();
+            let (key, name, text) = (HEXLOWER.encode(&me.0.0), self.address_text(&me)?, String::new());
+            all.push(Need {
+                kind: NeedKind::MailboxFull,
+                key,
+                name,
+                count: 1,
+                row: None,
+                text,
+                roll_call: None,
+            });
+        }
         all.sort_by_key(|need| need.kind);
         let full = all.len() + CONVERSATIONS_MAX;
         for key in self.db.messages().with_unread_urgent()? {

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{WallTime, limits::PART_BYTES_MAX};
 
+use super::Room;
 use crate::{Entry, Result, Row, State, Tx};
 
 /// What a text message usually takes on the link. Only progress bars use it.
@@ -51,6 +52,8 @@ pub struct Progress {
     pub unreadable: u64,
     /// When the worker's own mailbox was last read to its end.
     pub last_sync: Option<WallTime>,
+    /// What more it took then.
+    pub room: Room,
     /// Data used, upward.
     pub bytes_sent: u64,
     /// Data used, downward.
@@ -91,6 +94,7 @@ impl Tx<'_> {
             file_bytes: all.file_bytes,
             unreadable: all.unreadable,
             last_sync: all.last_sync,
+            room: self.room()?,
             bytes_sent: all.usage.sent_bytes,
             bytes_received: all.usage.received_bytes,
             low_data: all.low_data,

@@ -30,6 +30,8 @@ pub enum Safety {
     NeedsHelp,
     /// Nothing shows that they have the words in force.
     Silent,
+    /// Nor can they get them: they are on the team's list, but have not enrolled or are out of its group.
+    Unreachable,
     /// A device of theirs has those words, and they have not answered them.
     HasIt,
     /// They have said so, under those words.
@@ -39,7 +41,7 @@ pub enum Safety {
 impl Safety {
     /// For a person to read.
     pub fn words(self) -> &'static str {
-        ["needs help", "silent", "has it", "safe"][self as usize]
+        ["needs help", "silent", "unreachable", "has it", "safe"][self as usize]
     }
 }
 
@@ -49,6 +51,7 @@ impl Safety {
 pub struct Headcount {
     pub needs_help: u32,
     pub silent: u32,
+    pub unreachable: u32,
     pub has_it: u32,
     pub safe: u32,
 }
@@ -66,6 +69,8 @@ pub struct Board {
     pub partial: bool,
     /// Whether answers may be missing, since this device has missed mail, or the caller is no admin and cannot be answered.
     pub incomplete: bool,
+    /// Whether the caller's mailbox has been too full to take answers since the call. The board is then `incomplete`.
+    pub mailbox_was_full: bool,
     /// How many calls for help from unknown addresses are neither listed nor counted, since there are too many.
     pub unknown_left_out: u32,
     /// By state, members first, and then by name. Of those who have not answered, any who have written come first.
@@ -92,8 +97,8 @@ pub struct BoardVersion {
 pub struct BoardEntry {
     /// Where they stand.
     pub state: Safety,
-    /// Theirs.
-    pub address: String,
+    /// Theirs, unless they have yet to enrol.
+    pub address: Option<String>,
     /// Present for a contact or a colleague.
     pub name: Option<String>,
     /// From the organisation's spreadsheet.
@@ -112,7 +117,7 @@ pub struct BoardEntry {
     pub note: String,
     /// If they gave one.
     pub position: Option<Position>,
-    /// Whether they are in the group. Anybody else is listed if they need help, or were members and have answered.
+    /// Whether they are in the group. Anybody else is listed if they are on its team's list, need help, or were members and have answered.
     pub member: bool,
     /// Whether a device of theirs says that they are safe, but did not know of their call for help, or has been revoked.
     pub disputed: bool,
@@ -130,10 +135,12 @@ impl BoardEntry {
     /// Its flags and earlier answers, for a person to read.
     pub fn remarks(&self) -> String {
         let all = [
-            (!self.member, "not in the group"),
+            (self.address.is_none(), "has not enrolled"),
+            (self.address.is_some() && !self.member, "not in the group"),
             (self.disputed, "a revoked or uninformed device of theirs says safe"),
             (self.has_written, "has written to you since"),
-            (self.revoked, "revoked, so this may be a thief's word"),
+            (self.revoked && self.answered_at.is_none(), "revoked"),
+            (self.revoked && self.answered_at.is_some(), "revoked, so this may be a thief's word"),
             (self.signed_out, "from a signed-out device, so this may be a thief's word"),
         ];
         let earlier = self.earlier.iter().map(|said| {
@@ -141,7 +148,7 @@ impl BoardEntry {
             format!("also said {:?}{}", said.note, place.unwrap_or_default())
         });
         let behind = self.version.filter(|_| self.behind).map(|it| format!("has only version {it}"));
-        let is_outdated = matches!(self.state, Safety::Silent | Safety::HasIt);
+        let is_outdated = !matches!(self.state, Safety::NeedsHelp | Safety::Safe);
         let was_safe =
             self.answered_version.filter(|_| is_outdated).map(|it| format!("said safe to version {it}"));
         let flags = all.into_iter().filter(|(holds, _)| *holds).map(|(_, words)| words.to_owned());
@@ -170,7 +177,19 @@ impl SafetyCalls<'_> {
         let (members, staff) = (self.members(&call)?, tx.staff().by_address()?);
         let (contacts, writers) = (self.contacts()?, self.writers(&call)?);
         let mut all = self.heard(call.id)?;
-        let unheard = &members - &BTreeSet::from_iter(all.iter().map(|heard| heard.person));
+        let team = tx.team_entries(&call.group)?;
+        let mut listed = BTreeSet::from_iter(team.iter().flatten().filter_map(|entry| entry.active()));
+        // Somebody whose device is seized during the call is revoked, and is the last who may drop off its board.
+        let is_seized = |it: &&Heard| {
+            let holder = staff
+                .get(&it.person)
+                .filter(|entry| entry.ruling.is_revoked)
+                .and_then(|it| it.holder.as_ref());
+            team.is_some() && it.was_called && holder.is_some_and(|holder| holder.address == it.person)
+        };
+        listed.extend(all.iter().filter(is_seized).map(|it| it.person).chain(members.iter().copied()));
+        listed.remove(&call.caller);
+        let unheard = &listed - &BTreeSet::from_iter(all.iter().map(|heard| heard.person));
         all.extend(unheard.into_iter().map(Heard::nothing_from));
         // Few are in question, and weighing each person's replies would make a large board slow.
         let mut in_question = BTreeSet::from_iter(tx.locks().latest_keys()?.into_keys());
@@ -186,9 +205,9 @@ impl SafetyCalls<'_> {
         let mut all = all.into_iter().map(judge).collect::<Result<Vec<_>>>()?;
         let is_unchecked = all.iter().any(|(verdict, _)| verdict.is_unchecked);
         // A device may not know who was a member when they asked for help, so that is not required.
-        all.retain(|(verdict, heard)| members.contains(&heard.person) || verdict.shown.is_some());
+        all.retain(|(verdict, heard)| listed.contains(&heard.person) || verdict.shown.is_some());
         let is_unplaced = |(verdict, heard): &(Verdict, Heard)| {
-            verdict.state() == Safety::Safe && !heard.was_called && !members.contains(&heard.person)
+            verdict.state() == Safety::Safe && !heard.was_called && !listed.contains(&heard.person)
         };
         let mut may_omit_departed = false;
         if all.iter().any(is_unplaced) {
@@ -212,46 +231,54 @@ impl SafetyCalls<'_> {
         let lacks_version =
             all.iter().any(|(it, heard)| members.contains(&heard.person) && it.had.iter().any(is_later));
 
-        let (mut counts, mut found) = ([0; 4], Vec::new());
-        for (verdict, heard) in &all {
-            let (state, entry) = (verdict.state_under(&order), staff.get(&heard.person));
+        let (mut counts, mut found, nothing) = ([0; 5], Vec::new(), Verdict::default());
+        let unenrolled = team.iter().flatten().filter(|entry| entry.holder.is_none() && !call.is_partial);
+        let enrolled = all.iter().map(|(verdict, it)| (verdict, Some(it.person), staff.get(&it.person)));
+        for (verdict, person, entry) in enrolled.chain(unenrolled.map(|entry| (&nothing, None, Some(entry))))
+        {
+            let is_member = person.is_some_and(|person| members.contains(&person));
+            let state = match verdict.state_under(&order) {
+                Safety::Silent if !is_member => Safety::Unreachable,
+                state => state,
+            };
             counts[state as usize] += 1;
             number_in(&verdict.had).into_iter().for_each(|number| versions[number as usize - 1].held_by += 1);
-            let name = contacts.get(&heard.person).or(entry.map(|entry| &entry.details.name));
+            let name =
+                person.and_then(|person| contacts.get(&person)).or(entry.map(|entry| &entry.details.name));
             if !search.is_empty() {
                 let note = verdict.shown.as_ref().map(|given| given.answer().note);
                 let texts = [name, entry.map(|it| &it.id), entry.map(|it| &it.details.office), note.as_ref()];
                 let text = fold(&Vec::from_iter(texts.into_iter().flatten().map(String::as_str)).join(" "));
-                let is_address =
-                    search.starts_with("sp1") && tx.address_text(&heard.person)?.starts_with(&search);
+                let address = person.filter(|_| search.starts_with("sp1")).map(|it| tx.address_text(&it));
+                let is_address = address.transpose()?.is_some_and(|address| address.starts_with(&search));
                 if !is_address && !search.split(' ').all(|word| text.contains(word)) {
                     continue;
                 }
             }
-            let has_written = verdict.shown.is_none() && writers.contains(&heard.person);
+            let has_written = verdict.shown.is_none() && person.is_some_and(|it| writers.contains(&it));
             let place = (
                 state,
                 !has_written,
-                !members.contains(&heard.person),
+                !is_member,
                 name.is_none(),
                 name.map(|it| it.to_lowercase()),
-                heard.person,
+                (person, entry.map(|entry| &entry.id)),
             );
-            found.push((place, verdict, heard, name, entry));
+            found.push((place, verdict, person, name, entry));
         }
         found.sort_unstable_by(|one, other| one.0.cmp(&other.0));
 
         let (mut people, states) = (Vec::new(), found.chunk_by(|one, other| one.0.0 == other.0.0));
-        for ((state, is_quiet, ..), verdict, heard, name, entry) in
+        for ((state, is_quiet, is_outside, ..), verdict, person, name, entry) in
             states.flat_map(|all| all.iter().take(limit as usize))
         {
             let given = verdict.shown.as_ref();
             let answer = given.map(|given| given.answer()).unwrap_or_default();
-            let revoked = is_revoked(&heard.person)?;
+            let revoked = person.as_ref().map_or(Ok(false), is_revoked)?;
             let earlier = verdict.others.iter().filter(|_| revoked || verdict.is_unchecked);
             people.push(BoardEntry {
                 state: *state,
-                address: tx.address_text(&heard.person)?,
+                address: person.map(|person| tx.address_text(&person)).transpose()?,
                 name: name.cloned(),
                 staff_id: entry.map(|entry| entry.id.clone()),
                 office: entry.map(|entry| entry.details.office.clone()),
@@ -261,7 +288,7 @@ impl SafetyCalls<'_> {
                 answered_at: given.map(|given| given.at),
                 note: answer.note,
                 position: answer.position,
-                member: members.contains(&heard.person),
+                member: !is_outside,
                 disputed: verdict.is_disputed,
                 has_written: !is_quiet,
                 revoked,
@@ -269,17 +296,21 @@ impl SafetyCalls<'_> {
                 earlier: earlier.map(|it| it.answer()).collect(),
             });
         }
-        let ([needs_help, silent, has_it, safe], left_out) = (counts, (found.len() - people.len()) as u32);
-        let counts = Headcount { needs_help, silent, has_it, safe };
+        let ([needs_help, silent, unreachable, has_it, safe], left_out) =
+            (counts, (found.len() - people.len()) as u32);
+        let counts = Headcount { needs_help, silent, unreachable, has_it, safe };
         // Whoever fetches the order now takes it for a plain post.
         let is_admin = tx.group(&call.group)?.is_some() && tx.speaks_for(&call.group, &call.caller)?;
+        let mailbox_was_full = self.may_have_refused(&call)?;
         Ok(Board {
             call: self.describe(&call)?,
             versions,
             counts,
             partial: call.is_partial,
             unknown_left_out: surplus.len() as u32,
-            incomplete: self.may_have_missed(call.id)?
+            mailbox_was_full,
+            incomplete: mailbox_was_full
+                || self.may_have_missed(call.id)?
                 || is_unchecked
                 || lacks_version
                 || may_omit_departed
@@ -319,7 +350,7 @@ impl SafetyCalls<'_> {
                 Cell::Number(one.position.map(|it| it.latitude)),
                 Cell::Number(one.position.map(|it| it.longitude)),
                 Cell::Text(format!("{gaps} {}", one.remarks()).trim()),
-                Cell::Text(&one.address),
+                Cell::Text(one.address.as_deref().unwrap_or("")),
                 Cell::Number(one.version.map(f64::from)),
                 Cell::Time(board.call.as_of),
             ]);

@@ -3,9 +3,10 @@
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{PublicKey, WallTime, codec};
 use swarmpost_envelope::Address;
+use swarmpost_store::Setting;
 
 use super::replies::{Given, Word};
-use super::{Call, CallId, Reply, Safety, SafetyCalls};
+use super::{Call, CallId, LAST_NUMBER, Reply, Safety, SafetyCalls};
 use crate::Result;
 use crate::table::{Kind, Table};
 
@@ -15,6 +16,8 @@ const HEARD: Table<Heard> = Table::new(Kind::SavedReplies);
 const ASKERS: Table<Address> = Table::new(Kind::Asker);
 /// By call: [`SafetyCalls::missed`] when this device made it.
 const MISSED_BEFORE: Table<u64> = Table::new(Kind::MissedBeforeCall);
+/// The number of the last call that this device knew while the worker's mailbox had no room for answers.
+const LAST_WITHOUT_ROOM: Setting<u32> = Setting::new("last roll call without room");
 /// Of one person, to one call.
 const REPLIES_MAX: usize = 64;
 
@@ -214,6 +217,16 @@ impl SafetyCalls<'_> {
             Some(before) => self.missed()? > before,
             None => self.missed()? > 0 || !self.0.has_synced()?,
         })
+    }
+
+    /// Hears that the worker's mailbox may be refusing answers.
+    pub(crate) fn note_no_room(self) -> Result<()> {
+        self.0.set_setting(LAST_WITHOUT_ROOM, &self.0.setting(LAST_NUMBER)?.unwrap_or(0))
+    }
+
+    /// That stays so once there is room, since a refused answer comes only when its sender next connects.
+    pub(super) fn may_have_refused(self, call: &Call) -> Result<bool> {
+        Ok(self.0.setting(LAST_WITHOUT_ROOM)? >= Some(call.number))
     }
 
     /// How much of the worker's own mail has expired, or been dropped or lost, before this device fetched it.

@@ -22,6 +22,7 @@ use serde::{Deserialize, Serialize};
 use swarmpost_base::{MessageId, PublicKey, WallTime};
 use swarmpost_envelope::{Address, Destination, Message};
 use swarmpost_store::{Body, Record, Setting};
+use swarmpost_wire::mail::Room;
 
 pub use board::{Board, BoardEntry, BoardVersion, Headcount, Safety};
 pub(crate) use carrying::Shared;
@@ -305,6 +306,9 @@ impl SafetyCalls<'_> {
         let number = self.0.setting(LAST_NUMBER)?.map_or_else(highest, Ok)? + 1;
         self.0.set_setting(LAST_NUMBER, &number)?;
         self.adopt_board(id)?;
+        if self.0.room()? == Room::Exhausted {
+            self.note_no_room()?;
+        }
         let (posts, answers) = Default::default();
         Ok(Call {
             number,

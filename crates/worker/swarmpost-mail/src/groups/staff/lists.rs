@@ -36,6 +36,11 @@ impl Tx<'_> {
         Ok(self.team_rows(key)?.into_iter().flatten().filter_map(|person| person.entry.active()).collect())
     }
 
+    /// The same people's rows. For a large team it is quicker.
+    pub(crate) fn team_entries(&self, key: &PublicKey) -> Result<Option<Vec<swarmpost_staff::Entry>>> {
+        Ok(self.team_rows(key)?.map(|people| people.into_iter().map(|person| person.entry).collect()))
+    }
+
     fn team_rows(&self, key: &PublicKey) -> Result<Option<Vec<Person>>> {
         let (staff, groups) = (self.staff(), self.groups());
         let kept = match groups.get(key)? {

@@ -1,0 +1,42 @@
+// Says that the worker's own mailbox is full, and makes room in it.
+
+import { call } from "./api.js";
+import { ask, attempt, find } from "./dom.js";
+
+const STATES = {
+  enough: "",
+  little: "Your mailbox is nearly full, and may refuse large files.",
+  only_short: "Your mailbox is full, and takes only short messages for a while.",
+  exhausted: "Your mailbox is full, and refuses all mail, even calls for help.",
+};
+const POLL_MILLISECONDS = 200;
+
+const button = find("button", "make-room");
+
+/** @param {import("./api.js").State} state */
+export function showRoom({ progress: { room } }) {
+  const words = find("span", "room");
+  if (words.textContent !== STATES[room]) words.textContent = STATES[room];
+  button.hidden = room === "enough";
+}
+
+/** @param {"Fetch" | "DropFetched"} request */
+async function finish(request) {
+  for (let step = await call(request, { ticket: null }); "UnderWay" in step; ) {
+    await new Promise((resolve) => setTimeout(resolve, POLL_MILLISECONDS));
+    step = await call(request, { ticket: step.UnderWay });
+  }
+}
+
+button.onclick = attempt(async () => {
+  const question =
+    "Delete from the network the mail that this device has fetched? It stays here, but your other devices and a restore cannot fetch it any more.";
+  if (!(await ask(question, "Make room"))) return;
+  button.disabled = true;
+  try {
+    await finish("DropFetched");
+    await finish("Fetch");
+  } finally {
+    button.disabled = false;
+  }
+});
