@@ -37,7 +37,13 @@ import { save } from "./save.js";
  * @property {number} left_out
  */
 
-const STATES = { needs_help: "Need help", silent: "Silent", unreachable: "Unreachable", has_it: "Have it", safe: "Safe" };
+const STATES = {
+  needs_help: "Need help",
+  silent: "Silent",
+  unreachable: "Unreachable",
+  has_it: "Have it",
+  safe: "Safe",
+};
 const PAGE_PEOPLE = 50;
 /** A large board is slow to make, and must leave the core time to take answers in. */
 const REST_FACTOR = 4;
@@ -106,7 +112,17 @@ const refresh = attempt(async () => {
 });
 
 /** @param {Board} board */
-function show({ call: one, versions, counts, partial, incomplete, mailbox_was_full, people, left_out, unknown_left_out }) {
+function show({
+  call: one,
+  versions,
+  counts,
+  partial,
+  incomplete,
+  mailbox_was_full,
+  people,
+  left_out,
+  unknown_left_out,
+}) {
   const deleted = "It was deleted here, so this has only those who have replied since.";
   find("p", "board-order").textContent = partial ? deleted : one.text;
   const isUnsent = ["queued", "unknown", "refused"].includes(one.state ?? "");
@@ -126,11 +142,15 @@ function show({ call: one, versions, counts, partial, incomplete, mailbox_was_fu
   const warnings = [
     isUnsent && "Your latest post to this roll call is not sent yet.",
     mailbox_was_full && "Answers may be missing, calls for help too: your mailbox has been too full to take them.",
-    incomplete && !mailbox_was_full && "Answers may be missing: this device has missed some mail, or you are no longer an admin.",
+    incomplete &&
+      !mailbox_was_full &&
+      "Answers may be missing: this device has missed some mail, or you are no longer an admin.",
     unknown_left_out && `${unknown_left_out} more unknown addresses ask for help. Somebody may be making them up.`,
   ].filter(Boolean);
   find("p", "board-warnings").textContent = warnings.join(" ");
-  const totals = Object.entries(STATES).map(([state, words]) => ({ state, words, many: counts[state] })).filter(({ state, many }) => many || state !== "unreachable");
+  const totals = Object.entries(STATES)
+    .map(([state, words]) => ({ state, words, many: counts[state] }))
+    .filter(({ state, many }) => many || state !== "unreachable");
   showAll(find("ul", "board-counts"), totals, ({ state, words, many }) =>
     make("li", { className: state }, make("strong", {}, many.toLocaleString()), ` ${words}`),
   );

@@ -22,7 +22,7 @@ export function showRoom({ progress: { room } }) {
 
 /** @param {"Fetch" | "DropFetched"} request */
 async function finish(request) {
-  for (let step = await call(request, { ticket: null }); "UnderWay" in step; ) {
+  for (let step = await call(request, { ticket: null }); "UnderWay" in step;) {
     await new Promise((resolve) => setTimeout(resolve, POLL_MILLISECONDS));
     step = await call(request, { ticket: step.UnderWay });
   }

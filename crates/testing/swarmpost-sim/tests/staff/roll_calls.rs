@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use swarmpost_client::Event;
-use swarmpost_client::social::Safety::{self, HasIt, NeedsHelp, Safe, Silent};
+use swarmpost_client::social::Safety::{self, HasIt, NeedsHelp, Safe, Silent, Unreachable};
 use swarmpost_client::social::testing::{
     add_unlisted_contact, backup_of, hear_notice, safety_reply, take_backup,
 };
@@ -179,19 +179,24 @@ fn an_outsiders_call_for_help_is_marked_and_their_safe_is_not_listed_and_only_an
     let (label, [her, him]) = (org.label(), [amina, bosco].map(|it| org.world.address(it)));
     org.put_replies(&label, [(&outsider, Some(Answer::default()))]);
     org.order(|tx| tx.remove_members(&team, &[her, him]));
-    assert_eq!(org.board(), [('A', NeedsHelp), ('C', Silent)]);
+    assert_eq!(org.board(), [('A', NeedsHelp), ('C', Silent), ('B', Unreachable)]);
     let board = org.board_on(registrar);
     assert_eq!((board.call.in_need, board.people[0].member), (1, false));
     // This device reads the order after the removal.
     let second = link(&mut org, registrar).unwrap();
-    assert_eq!(initials(org.board_on(second)), [('A', NeedsHelp), ('C', Silent)]);
+    assert_eq!(initials(org.board_on(second)), [('A', NeedsHelp), ('C', Silent), ('B', Unreachable)]);
     org.put_replies(&label, [(&outsider, Some(HELP))]);
     org.answer(chantal, true);
     let people =
         org.board_on(registrar).people.into_iter().map(|one| (one.state, one.member, one.name.is_some()));
     assert_eq!(
         Vec::from_iter(people),
-        [(NeedsHelp, true, true), (NeedsHelp, false, true), (NeedsHelp, false, false)]
+        [
+            (NeedsHelp, true, true),
+            (NeedsHelp, false, true),
+            (NeedsHelp, false, false),
+            (Unreachable, false, true)
+        ]
     );
     org.try_sync(registrar);
 

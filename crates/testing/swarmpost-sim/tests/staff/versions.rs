@@ -192,3 +192,33 @@ fn a_board_says_when_its_device_last_had_every_answer() {
     assert_eq!(org.calls(org.registrar)[0].as_of, Some(before));
     assert!(org.board_on(org.registrar).call.as_of.unwrap() >= before + Duration::from_hours(1));
 }
+
+#[test]
+fn a_callers_last_words_stand_although_they_leave_or_are_revoked_before_a_member_has_them() {
+    for case in 0..6 {
+        let (mut org, [amina, deputy]) = Org::of(124 + case, 1);
+        let (team, theirs) = (org.key(deputy, TEAM), org.world.address(deputy));
+        org.order(|tx| tx.add_admins(&team, &[theirs]));
+        org.visit(deputy);
+        org.world.command(deputy, |tx| tx.safety_calls().start(&team, FIRST)).unwrap();
+        [deputy, amina].into_iter().for_each(|worker| org.visit(worker));
+        assert_eq!(org.on_top(amina), [FIRST]);
+        let change = |tx: &Tx| match case / 2 {
+            0 => tx.safety_calls().close(1),
+            1 => tx.safety_calls().correct(1, "south"),
+            _ => tx.safety_calls().start(&team, "south").map(drop),
+        };
+        org.world.command(deputy, change).unwrap();
+        org.visit(deputy);
+        org.world.run(Duration::from_secs(5));
+        if case % 2 == 0 {
+            org.order(|tx| tx.revoke_staff("1"));
+        } else {
+            org.world.command(deputy, |tx| tx.leave_group(&team)).unwrap();
+            org.visit(deputy);
+            org.settle(&[]);
+        }
+        (0..2).for_each(|_| org.visit(amina));
+        assert_eq!(org.on_top(amina), Vec::from_iter((case > 1).then_some("south")), "case {case}");
+    }
+}

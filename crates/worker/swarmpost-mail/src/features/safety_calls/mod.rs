@@ -33,7 +33,7 @@ pub(crate) use replies::Reply;
 pub use replies::{Answer, Position};
 use versions::{Step, Version, Void};
 
-use crate::social::{Doubt, InputError, is_request};
+use crate::social::{Doubt, GROUP_MEMBERS_MAX, InputError, is_request};
 use crate::table::{Kind, Table};
 use crate::{Draft, Error, MessageRef, Result, Row, Tx};
 
@@ -227,12 +227,12 @@ impl SafetyCalls<'_> {
     pub(crate) fn note_post(self, group: &PublicKey, record: &Record, number: Option<u64>) -> Result<()> {
         let (tx, Some(Label { id, version, .. })) = (self.0, Label::of(record)) else { return Ok(()) };
         let key @ (caller, _) = (Address(record.from), id);
-        let was_admin =
-            || number.map_or(Ok(false), |number| tx.groups().was_demoted_after(group, &caller, number));
-        if tx.group(group)?.is_none() || !tx.speaks_for(group, &caller)? && !was_admin()? {
+        let (known, is_own) = (self.get(key)?, caller == tx.identity().address());
+        // Whatever has become of a caller, their earlier words must not outlast their later ones.
+        let is_sequel = known.as_ref().is_some_and(|call| call.group == *group);
+        if tx.group(group)?.is_none() || !is_sequel && !self.could_call(group, &caller, number)? {
             return Ok(());
         }
-        let (known, is_own) = (self.get(key)?, caller == tx.identity().address());
         let is_strangers = self.is_strangers(group, &caller)?;
         let is_first = known.as_ref().is_none_or(|call| call.is_deleted);
         // The worker's latest call is the one that commands mean, whatever the clock of the device that made it.
@@ -252,6 +252,24 @@ impl SafetyCalls<'_> {
         } else {
             Ok(())
         }
+    }
+
+    /// Whether somebody's post with this `number` may start a call.
+    fn could_call(self, group: &PublicKey, caller: &Address, number: Option<u64>) -> Result<bool> {
+        let (tx, groups) = (self.0, self.0.groups());
+        if tx.speaks_for(group, caller)? {
+            return Ok(true);
+        }
+        let Some(number) = number else { return Ok(false) };
+        // No post is shown that was stored after its author had gone. This one may replace an order that is on top.
+        let has_gone = || {
+            Ok::<_, Error>(
+                CALLS.all(tx)?.iter().any(|call| (call.group, call.caller) == (*group, *caller))
+                    && groups.departed(group)?.contains(caller)
+                    && !tx.members(group, GROUP_MEMBERS_MAX)?.contains(caller),
+            )
+        };
+        Ok(groups.was_demoted_after(group, caller, number)? || has_gone()?)
     }
 
     /// A group becomes a request if whoever added the worker is revoked, and its other admins are no strangers for that.
