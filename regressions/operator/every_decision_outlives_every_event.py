@@ -102,7 +102,8 @@ ROSTER = [
 ]
 # These decide nothing, or are themselves the recovery from an event.
 OTHERS = {
-    "network": "init find log new-history resume start-over invite set status sites monitor accept-loss help",
+    # `books` is a setting that the last release cannot make. The tests of staff have it.
+    "network": "books init find log new-history resume start-over invite set status sites monitor accept-loss help",
     "node": "init run list show ok-to-stop ready help",
     "network set": "--dir --timeout --yes --home --json",
 }

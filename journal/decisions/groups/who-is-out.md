@@ -45,6 +45,15 @@ A revocation is called in force only once the registrar sees its book in the map
 
 The open shelf now has addresses in place of hashes, because a roll can be tested only for an address. That is 32 bytes for each revoked person in place of 8, and it shows those addresses, with no names.
 
+## A book that has been lost
+The first version took any answer from the book's swarm for news. A tester (a model) burnt that swarm, and a post then reached somebody whose revocation was in force (N4261). Release 0.6.0 had the same fault.
+
+A book now answers only if its swarm calls it whole, as a group's record must be. The registrar restores that by a mark, once it has written every row back.
+A book with a shelf missing was also going to count as lost. But a false registrar can upload such a book, and would then have stopped every outsider's posts. So only the swarm's word counts.
+For the same reason `network books add` now only makes room: a mistyped ID would have named a book that never answers.
+
+Mirrors could also have called a book whole that lacked its last revocation, since a swarm waits for a mirror only when a record's keys change. The book's unused posting key now follows from its open shelf.
+
 ## Urgent posts
 They get no exception. A call for help that reaches the person it is about may be worse than one that is late, and only its author knows. The post shows as refused as soon as the book is late, after 2 s and six round trips, and the page then asks.
 Direct mail and answers to roll calls never wait. Nor do a registrar's posts to its own groups, unless one has a guest and the map names another book.

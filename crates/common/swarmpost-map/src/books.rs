@@ -18,7 +18,7 @@ const BOOKS_UNASKED_MAX: usize = 8;
 /// What the operator has said of books.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BookChoices {
-    /// These are named, however many there are.
+    /// These are named once a node has found them, however many there are.
     pub added: BTreeSet<MailboxId>,
     /// These never are.
     pub barred: BTreeSet<MailboxId>,
@@ -32,18 +32,23 @@ impl Map {
 
     /// Whether it would name `book`, and does not yet.
     pub fn has_room_for(&self, book: &MailboxId, roster: &Roster) -> bool {
-        let books = self.books();
-        books.len() < BOOKS_UNASKED_MAX
+        let (books, BookChoices { added, barred }) = (self.books(), roster.book_choices());
+        (books.len() < BOOKS_UNASKED_MAX || added.contains(book))
             && !books.contains(book)
-            && !roster.book_choices().barred.contains(book)
+            && !barred.contains(book)
     }
 
-    /// Names the books that the operator has added, and as many of those that nodes have `found` as there is room for.
+    /// Names those that nodes have `found`, if there is room. One that does not exist would hold up every post.
     pub fn name_books(&mut self, found: BTreeSet<MailboxId>, roster: &Roster) {
-        let BookChoices { added, barred } = roster.book_choices();
-        let mut books = &(&self.books() | &added) - &barred;
-        let room = BOOKS_UNASKED_MAX.saturating_sub(books.len());
-        books.extend((&(&found - &barred) - &books).into_iter().take(room));
+        self.set_books(&self.books() - &roster.book_choices().barred);
+        for book in found {
+            if self.has_room_for(&book, roster) {
+                self.set_books(self.books().into_iter().chain([book]).collect());
+            }
+        }
+    }
+
+    fn set_books(&mut self, books: BTreeSet<MailboxId>) {
         if books.is_empty() { self.annex.remove(NAMED, 0) } else { self.annex.set(NAMED, 0, &books) }
     }
 }
@@ -86,7 +91,7 @@ mod tests {
         assert_eq!(map.books(), books((1..8).chain([99])));
 
         roster.set_book_choices(&BookChoices { added: books([50, 51]), barred: books([1]) });
-        map.name_books(books(1..20), &roster);
-        assert_eq!(map.books(), books((2..8).chain([50, 51, 99])));
+        map.name_books(books((1..20).chain([50])), &roster);
+        assert_eq!(map.books(), books((2..9).chain([50, 99])));
     }
 }

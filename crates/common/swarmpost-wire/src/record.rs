@@ -45,6 +45,7 @@ pub const LEASE: Duration = Duration::from_hours(400 * 24);
 /// The type of the extra that marks a group's record on which every release since has put its [leave notes](SignedRecord::with_leave_note).
 pub const TAKES_LEAVE_NOTES: u8 = 2;
 /// The type of the extra that marks an organisation's book. The map names each, so that every poster can read whom it has revoked.
+/// Its value may be the [`crate::keeping::Age`] in which the registrar has put back all that a loss took.
 pub const IS_BOOK: u8 = 4;
 /// The most leave notes on one admin's record.
 pub const LEAVE_NOTES_MAX: usize = 32;
@@ -107,6 +108,11 @@ impl SignedRecord {
     /// Whether it has an extra of this type.
     pub fn has_extra(&self, kind: u8) -> bool {
         self.record.extras.iter().any(|(one, _)| *one == kind)
+    }
+
+    /// See [`IS_BOOK`].
+    pub fn book_whole_in(&self) -> Option<crate::keeping::Age> {
+        codec::decode(&self.record.extras.iter().find(|(kind, _)| *kind == IS_BOOK)?.1).ok()
     }
 
     /// The next record, which differs only by a **leave note**: data that any reader may add, and that no admin has signed.

@@ -63,6 +63,12 @@ pub fn keeping(mailbox: &MailboxId, held: &Held) -> Option<Keeping> {
     Some(Keeping { receipt: note.receipt, whole_in: note.whole_in, awaits_mirror })
 }
 
+/// The same for a shard in its present `age`. A note from before a loss does not say that the record is whole since.
+pub fn keeping_in(age: Age, mailbox: &MailboxId, held: &Held) -> Option<Keeping> {
+    let is_current = Note::of(held)?.order.age >= age;
+    keeping(mailbox, held).map(|it| Keeping { whole_in: it.whole_in.filter(|_| is_current), ..it })
+}
+
 /// The [`keys`] that count as mirrored before any are. Only a lock can shut somebody out by its first record.
 pub fn first_keys(mailbox: &MailboxId, held: &Held) -> [u8; 16] {
     match held.lock().is_some_and(|lock| lock.shuts_out()) {

@@ -5,6 +5,7 @@ use data_encoding::HEXLOWER;
 use serde_json::json;
 use swarmpost_base::{MailboxId, PublicKey};
 use swarmpost_facts::Setting;
+use swarmpost_map::BookChoices;
 
 use super::session::Session;
 use crate::{exit::Exit, output::Output};
@@ -41,13 +42,18 @@ pub async fn books(
         session.decide(vec![decision]).await?;
     }
     let network = session.try_to_remember().await?;
-    let (named, barred) = (network.map.books(), network.roster.book_choices().barred);
-    if named.is_empty() && barred.is_empty() {
+    let (named, BookChoices { added, barred }) = (network.map.books(), network.roster.book_choices());
+    let all = &(&named | &added) | &barred;
+    if all.is_empty() {
         output.note("No organisation has imported its staff yet.");
     }
-    named.union(&barred).try_for_each(|book| {
-        let (id, state) =
-            (HEXLOWER.encode(book.as_bytes()), if named.contains(book) { "named" } else { "barred" });
+    all.iter().try_for_each(|book| {
+        let state = match named.contains(book) {
+            true => "named",
+            false if barred.contains(book) => "barred",
+            false => "awaited",
+        };
+        let id = HEXLOWER.encode(book.as_bytes());
         output.result("book", &json!({ "id": id, "state": state }), format!("{id}  {state}"))
     })
 }

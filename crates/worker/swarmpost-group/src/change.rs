@@ -561,7 +561,7 @@ impl Work {
         self.tell_who_stays(&group.doubted);
         if self.state.needs_renewal && !self.new_admin_secret && has_room {
             self.new_admin_secret = true;
-            draft.flags.push(STOPGAP);
+            draft.extras.push((STOPGAP, Default::default()));
         }
         if self.new_admin_secret {
             let old = admin_key(&std::mem::replace(&mut admin_secret, Secret::generate(random)));
@@ -613,7 +613,7 @@ impl Work {
         self.state.listed =
             if self.leaves.len() > LISTED_MAX { Vec::new() } else { self.leaves.into_keys().collect() };
         if !self.state.closed {
-            draft.flags.push(TAKES_LEAVE_NOTES);
+            draft.extras.push((TAKES_LEAVE_NOTES, Default::default()));
         }
         let body = seal_body(tree.shape, &tree.root_key(&draft.slots)?, self.number, &key, &self.state);
         let reader = read_key(&key.1);

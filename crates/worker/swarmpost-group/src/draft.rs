@@ -15,8 +15,8 @@ pub struct Draft<'a> {
     parent: &'a Held,
     pub(crate) number: u32,
     pub(crate) slots: Slots,
-    /// The types of its extras, which are empty.
-    pub flags: Vec<u8>,
+    /// See [`Record::extras`].
+    pub extras: Vec<(u8, Bytes)>,
     written: Shelves,
 }
 
@@ -24,13 +24,24 @@ impl<'a> Draft<'a> {
     /// Begins the record that follows `parent`.
     pub fn after(parent: &'a Held) -> Self {
         let number = parent.id().number.saturating_add(1);
-        Self { parent, number, slots: parent.slots().clone(), flags: Vec::new(), written: Shelves::default() }
+        Self {
+            parent,
+            number,
+            slots: parent.slots().clone(),
+            extras: Vec::new(),
+            written: Shelves::default(),
+        }
     }
 
     /// Writes a slot.
     pub fn put(&mut self, shelf: u8, index: u32, data: impl Into<Bytes>) {
         self.written = self.written.with(shelf);
         self.slots.put(Slot { shelf, index, written: self.number, data: data.into() });
+    }
+
+    /// The hash of a shelf as it stands.
+    pub fn hash(&self, shelf: u8) -> [u8; 32] {
+        self.slots.hash(shelf)
     }
 
     /// Has the record say what a shelf holds, though nothing is written there.
@@ -67,7 +78,7 @@ impl<'a> Draft<'a> {
             self.put(SUMS, shelf.into(), codec::encode(&ShelfSum { first, hash: self.slots.hash(shelf) }));
         }
         let (number, sums) = (self.number, self.slots.hash(SUMS));
-        let extras = self.flags.iter().map(|&kind| (kind, Bytes::new())).collect();
+        let extras = self.extras;
         let record = Record { number, reader, poster: Some(poster), sums, body: body.into(), extras };
         let changed = self.slots.since(number - 1, Shelves::ALL);
         self.parent.clone().followed_by(SignedRecord::new(mailbox, record, admin), changed)

@@ -10,6 +10,7 @@ use swarmpost_base::{MailboxId, SigningKey, codec};
 use swarmpost_envelope::DeviceKeys;
 use swarmpost_group::{Draft, Secret};
 use swarmpost_wire::held::Held;
+use swarmpost_wire::keeping::Age;
 use swarmpost_wire::lock::Organisation;
 use swarmpost_wire::record::{
     IS_BOOK, PUT_BYTES_MAX, SHELVES, SLOT_OVERHEAD_BYTES, SUCCESSIONS, Shelves, Slot,
@@ -152,6 +153,22 @@ impl Registry {
     ///
     /// A new epoch comes after `used`, which is the highest that the registrar has known, since a swarm may have lost some.
     pub fn with(&self, held: &Held, list_key: &Secret, used: u32, entries: &[Entry], teams: &Teams) -> Held {
+        self.write(held, (list_key, used), entries, teams, None)
+    }
+
+    /// The record after `held` that tells a swarm in this `age` that the book lacks no revocation.
+    pub fn vouching(&self, held: &Held, list_key: &Secret, used: u32, age: Option<Age>) -> Held {
+        self.write(held, (list_key, used), &[], &Teams::new(), age)
+    }
+
+    fn write(
+        &self,
+        held: &Held,
+        (list_key, used): (&Secret, u32),
+        entries: &[Entry],
+        teams: &Teams,
+        whole_in: Option<Age>,
+    ) -> Held {
         let key = BookKey::of(held, list_key).filter(|key| key.epoch >= used).unwrap_or_else(|| {
             let epoch = used.max(body(held).map_or(0, |(epoch, _)| epoch)).saturating_add(1);
             self.last.back_to(epoch.min(LAST_EPOCH))
@@ -201,7 +218,10 @@ impl Registry {
             draft.put(place.0, place.1, data);
         }
         listed.slots().for_each(|(index, data)| draft.put(revoked::SHELF, index, data));
-        draft.flags.push(IS_BOOK);
+        draft.extras.push((IS_BOOK, whole_in.as_ref().map(codec::encode).unwrap_or_default().into()));
+        // Nobody posts here. But a swarm says when a mirror has a new posting key, and a revocation must wait for that.
+        let seed = codec::encode(&(self.places, draft.hash(revoked::SHELF)));
+        let poster = SigningKey::from_seed(blake3::derive_key("swarmpost 7 book posting key", &seed));
         // Shelves that the swarm has lost are emptied, and then written again.
         (FIRST_SHELF..SHELVES)
             .filter(|&shelf| held.lacking().contains(shelf))
@@ -209,7 +229,7 @@ impl Registry {
         draft.put_history(&[], u32::MAX);
         let body =
             codec::encode_versioned(VERSION, &(key.epoch, list_key.seal(&("book", key.epoch), &key.key)));
-        draft.sign(&self.organisation.book, &self.admin, self.admin.public(), self.admin.public(), body)
+        draft.sign(&self.organisation.book, &self.admin, self.admin.public(), poster.public(), body)
     }
 
     fn place(&self, id: &str) -> (u8, u32) {

@@ -74,7 +74,7 @@ impl Reader {
             let first =
                 if let Op::GetRecordFrom(_, first) = self.unchecked.request.op { first } else { (0, 0) };
             let pages = held.pages(&known, source.oldest_record()?).starting_at(first);
-            let pages = pages.with_keeping(crate::note::keeping(source.mailbox, held));
+            let pages = pages.with_keeping(crate::note::keeping_in(source.age, source.mailbox, held));
             let latest = held.id().number.min(if first.0 == TURNS { first.1 } else { u32::MAX });
             self.state = State::Learning(pages.with_turns(source.turns(latest, known.id.number)?).into());
             return self.next(source);

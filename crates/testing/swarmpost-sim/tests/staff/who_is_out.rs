@@ -156,6 +156,43 @@ fn a_registrar_puts_a_guest_out_of_a_large_all_staff_whom_another_organisation_h
 }
 
 #[test]
+fn a_book_that_has_been_lost_or_has_gone_back_lets_no_post_go_until_the_registrar_has_put_it_back() {
+    for is_burnt in [true, false] {
+        let mut case = Case::new(423, Out::Revoked, false, false);
+        let backups = case.org.world.back_up_swarms();
+        let copy = case.put_out(Out::Revoked);
+        let Case { mut org, key, admin, authors, .. } = case;
+        match is_burnt {
+            true => org.world.burn_swarm(swarmpost_base::ShardId(0)),
+            false => {
+                org.world.restore_swarms(&backups);
+                org.world.start_new_history();
+            }
+        }
+        org.world.run(Duration::from_secs(60));
+        let mut rows = Vec::new();
+        for author in [admin, authors[0], authors[1]] {
+            [author; 2].into_iter().for_each(|one| org.try_sync(one));
+            // The author sets the group's own loss aside before writing.
+            org.world.command(author, |tx| tx.join_group(&key)).unwrap();
+            rows.push((
+                author,
+                org.world.command(author, |tx| tx.post(&key, Message::text("secret"), None)).unwrap(),
+            ));
+            org.flush(author);
+            assert!(!org.reads(copy, key, "secret"), "the revoked member reads: {is_burnt}");
+        }
+        org.vouch();
+        org.try_sync(admin);
+        for (author, row) in rows {
+            org.try_sync(author);
+            assert_eq!(org.state(author, row), State::Saved, "{is_burnt}");
+        }
+        assert!(!org.reads(copy, key, "secret"));
+    }
+}
+
+#[test]
 fn two_who_post_at_once_after_a_leave_end_with_one_key_and_both_posts() {
     let mut case = Case::new(420, Out::Left, false, false);
     case.put_out(Out::Left);

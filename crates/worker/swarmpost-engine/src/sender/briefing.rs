@@ -19,6 +19,8 @@ const PATIENCE: Duration = Duration::from_secs(10);
 /// News is late after this long, and the round trips that a dial and two reads take.
 const LATE_AFTER: Duration = Duration::from_secs(2);
 const ROUND_TRIPS: u32 = 6;
+/// A book that may lack a revocation is asked again after half as long as it has been waited for, up to this.
+const REPEAT_GAP_MAX: Duration = Duration::from_secs(60);
 /// A later try is briefed again.
 const FRESH_FOR: Duration = Duration::from_secs(5);
 /// A wait looks at the clocks so often, to tell a sleep from silence.
@@ -34,6 +36,8 @@ struct Wait {
     /// A longer gap between ticks was a sleep. It doubles with each, so that a machine which always lags still posts.
     gap_max: Duration,
     refuse_at: Option<Moment>,
+    /// When the news was last asked for, since a book may lack a revocation until its registrar has connected.
+    repeated_at: Option<Moment>,
 }
 
 #[derive(Default)]
@@ -55,7 +59,8 @@ impl Briefing {
         self.briefed.retain(|_, (at, _)| between(*at, now) <= FRESH_FOR);
         let through = self.briefed.get(&mailbox).map(|(_, place)| *place).filter(|place| first <= *place);
         if through.is_none() {
-            let wait = Wait { asked: None, seen_at: now, gap_max: 3 * TICK, refuse_at: None };
+            let wait =
+                Wait { asked: None, seen_at: now, gap_max: 3 * TICK, refuse_at: None, repeated_at: None };
             self.waiting.entry(mailbox).or_insert(wait);
         }
         Ok(through)
@@ -97,6 +102,13 @@ impl Briefing {
                     *wait.asked.insert((now, tx.outgoing().last_place(group, false)?.unwrap_or(0)))
                 }
             };
+            let last = wait.repeated_at.unwrap_or(asked_at).max(asked_at);
+            if now >= last + ((last - asked_at) / 2).clamp(LATE_AFTER, REPEAT_GAP_MAX)
+                && groups.may_books_lack(&group.0)?
+            {
+                groups.ask_for_revocations(&group.0)?;
+                wait.repeated_at = Some(now);
+            }
             let is_late = now >= asked_at + late_after;
             let is_coming = groups.are_revocations_coming(&group.0, is_late)?
                 || with_notes.is_some_and(|mailbox| reader.is_unread(&mailbox));

@@ -27,6 +27,8 @@ const ASKED: Setting<BTreeMap<MailboxId, (u32, BTreeSet<PublicKey>)>> =
     Setting::new("books that groups wait for");
 /// For each book.
 const SHELF: Setting<Held> = Setting::new("revoked addresses in");
+/// Those that may lack a revocation, by their swarms' last answers.
+const MAY_LACK: Setting<Books> = Setting::new("books that may lack a revocation");
 /// For each group.
 const FOUND: Setting<BTreeMap<MailboxId, Found>> = Setting::new("members whom books name in");
 
@@ -103,9 +105,12 @@ impl Groups<'_> {
 
     /// Whether one of them has yet to answer, or the lock of a member whom it names.
     pub(super) fn are_other_books_coming(self, kept: &Kept) -> Result<bool> {
+        let may_lack = self.0.setting(MAY_LACK)?.unwrap_or_default();
         let (asked, found) = (self.0.setting(ASKED)?.unwrap_or_default(), self.found(&kept.key())?);
         for book in self.other_books(kept)? {
-            if asked.get(&book).is_some_and(|(_, groups)| groups.contains(&kept.key())) {
+            if may_lack.contains(&book)
+                || asked.get(&book).is_some_and(|(_, groups)| groups.contains(&kept.key()))
+            {
                 return Ok(true);
             }
             // An admin may have removed them since.
@@ -118,6 +123,13 @@ impl Groups<'_> {
             }
         }
         Ok(false)
+    }
+
+    /// Whether a book that a group's posts wait for has answered, but may lack a revocation since its swarm has had a loss.
+    pub fn may_books_lack(self, key: &PublicKey) -> Result<bool> {
+        let (Some(kept), staff) = (self.get(key)?, self.0.staff()) else { return Ok(false) };
+        Ok(self.depends_on_book(key)? && !staff.is_registrar()? && staff.may_book_lack()?
+            || !self.other_books(&kept)?.is_disjoint(&self.0.setting(MAY_LACK)?.unwrap_or_default()))
     }
 
     /// Those of a group's members whom other organisations have revoked.
@@ -155,6 +167,12 @@ impl Groups<'_> {
         pages: Vec<RecordPage>,
     ) -> Result<()> {
         let (tx, old) = (self.0, self.shelf(&book)?);
+        // Only the swarm's word counts for this. A false registrar could otherwise hold up every post.
+        let is_whole = pages.last().and_then(RecordPage::keeping).is_some_and(|it| it.whole_in.is_some());
+        let mut may_lack = tx.setting(MAY_LACK)?.unwrap_or_default();
+        if if is_whole { may_lack.remove(&book) } else { may_lack.insert(book) } {
+            tx.set_setting(MAY_LACK, &may_lack)?;
+        }
         let (old_id, record) = (old.id(), pages.first().and_then(|page| page.record.clone()));
         let next =
             record.map(|record| old.followed_by(record, pages.into_iter().flat_map(|page| page.slots)));

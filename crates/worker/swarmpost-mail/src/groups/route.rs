@@ -20,6 +20,7 @@ const DISPUTED: &str = "its swarm has had a loss, and an admin has since been pu
 const LEAVER_HAS_KEY: &str = "somebody who has left or been revoked, or a device that was signed out, could still read new posts. Posts wait until any of its admins has connected and shut them out, or you go on with `group join`";
 const LOCK_UNREAD: &str = "a member has signed a device out, which can read new posts until their own swarm answers. Posts wait for that, or until you remove them or go on with `group join`";
 const NEWS_LATE: &str = "the network has not yet said whether one of its members has been revoked or has left. Posts wait for that, even urgent ones, unless you go on with `group join`";
+const BOOK_MAY_LACK: &str = "the network has had a loss, and may have forgotten that one of its members has been revoked. Posts wait until the organisation's registrar has connected, unless you go on with `group join`";
 const ADMINS_REVOKED: &str = "its admins have all been revoked, and could still read new posts, since only an admin can put anybody out. Make a new group of the others, and send the posts there with `group move-posts`";
 
 /// What is to be done with a group's queued posts.
@@ -122,7 +123,9 @@ impl Groups<'_> {
     pub(crate) fn hold(self, key: &PublicKey) -> Result<Option<String>> {
         Ok(match self.route(&MailboxId(*key))? {
             Some(Route::Held(reason)) => Some(reason),
-            _ => self.awaits_news(key)?.then(|| NEWS_LATE.to_owned()),
+            _ if !self.awaits_news(key)? => None,
+            _ if self.may_books_lack(key)? => Some(BOOK_MAY_LACK.to_owned()),
+            _ => Some(NEWS_LATE.to_owned()),
         })
     }
 

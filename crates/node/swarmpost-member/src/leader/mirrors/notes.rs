@@ -170,6 +170,7 @@ impl Desk<'_> {
         let (held, era, age, now) = (self.held(mailbox), self.era(), self.age(), self.time());
         let is_whole = era == Era::default()
             || held.mark() == Some(Mark::Vouched(era))
+            || held.record().is_some_and(|record| record.book_whole_in() == Some(age))
             || match old.filter(|old| old.order.age == age) {
                 Some(old) => old.whole_in == Some(era),
                 None => self.finding(mailbox) == Finding::Whole,

@@ -9,6 +9,7 @@ use swarmpost_staff::sheet::fold;
 use swarmpost_staff::{BookKey, Entry, Registry, Rows, Teams, revoked};
 use swarmpost_store::Setting;
 use swarmpost_wire::held::Held;
+use swarmpost_wire::keeping::Age;
 use swarmpost_wire::mail::Op;
 use swarmpost_wire::record::{IS_BOOK, Known, Put, RecordId, RecordPage, Shelves};
 
@@ -28,6 +29,7 @@ const RECORD: Setting<Held> = Setting::new("record of the book");
 const HAS_OLD_ROWS: Setting<bool> = Setting::new("the book's second version is published");
 /// Present while a worker has read the book since the all-staff list last changed.
 const IS_AS_NEW_AS_LIST: Setting<bool> = Setting::new("book is as new as the list");
+const KEEPING: Setting<BookKeeping> = Setting::new("how the book is kept");
 /// More than fit one record.
 const WRITTEN_AT_ONCE: u32 = 256;
 /// About so many colleagues keep each lock that shuts somebody out. Any of them puts it back after a restore of every node.
@@ -49,7 +51,32 @@ struct State {
     renewed_at: WallTime,
 }
 
+/// What the book's swarm last said of it.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+struct BookKeeping {
+    /// Whether it may lack a revocation, since the swarm has had a loss. Only the registrar can end that.
+    may_lack: bool,
+    /// That in which its record came into force.
+    age: Option<Age>,
+    /// Whether it has a revocation that the loss of one swarm would undo.
+    awaits_mirror: bool,
+}
+
 impl Staff<'_> {
+    /// Whether the book may lack a revocation, by its swarm's last answer.
+    pub(crate) fn may_book_lack(self) -> Result<bool> {
+        Ok(self.book_keeping()?.may_lack)
+    }
+
+    /// Whether a revocation that the registrar has written has yet to reach a mirror.
+    pub(super) fn awaits_book_mirror(self) -> Result<bool> {
+        Ok(self.is_registrar()? && self.book_keeping()?.awaits_mirror)
+    }
+
+    fn book_keeping(self) -> Result<BookKeeping> {
+        Ok(self.0.setting(KEEPING)?.unwrap_or_default())
+    }
+
     /// Has the book fetched, if this device is to have one.
     pub(crate) fn read_book_again(self) -> Result<()> {
         let Some(by) = self.organisation()? else { return Ok(()) };
@@ -96,7 +123,7 @@ impl Staff<'_> {
         let (groups, list) = (self.0.groups(), all_staff(&by));
         let is_same = is_late && self.0.setting(IS_AS_NEW_AS_LIST)?.is_some() && groups.is_sure_of(&list)?;
         // Whoever is out of the list cannot open the book.
-        Ok(groups.is_member(&list)? && self.is_book_coming()? && !is_same)
+        Ok(groups.is_member(&list)? && (self.may_book_lack()? || self.is_book_coming()? && !is_same))
     }
 
     /// Where it is, if this device can open it.
@@ -125,18 +152,21 @@ impl Staff<'_> {
         if !self.is_registrar()? {
             return Ok(self.is_book_in_doubt()?.then_some(Urgency::Optional));
         }
-        Ok((self.is_book_in_doubt()? || self.is_book_behind()? || self.awaits_naming()?)
+        Ok((self.is_book_in_doubt()? || self.is_book_behind()? || self.is_polling_book()?)
             .then_some(Urgency::Plain))
     }
 
-    /// Whether it is read only so that a sync lasts until the map names it. Each answer says whether the map has changed.
+    /// Whether it is read only so that a sync lasts until a mirror has it, and the map names it.
     pub(crate) fn is_polling_book(self) -> Result<bool> {
-        Ok(self.awaits_naming()? && !self.is_book_in_doubt()? && !self.is_book_behind()?)
+        Ok((self.awaits_book_mirror()? || self.awaits_naming()?)
+            && !self.is_book_in_doubt()?
+            && !self.is_book_behind()?)
     }
 
     fn is_book_behind(self) -> Result<bool> {
         let (Some(by), state) = (self.organisation()?, self.book_state()?) else { return Ok(false) };
-        let is_old = state.is_outdated || is_time_to_repeat(state.renewed_at, self.0.wall());
+        let is_old =
+            state.is_outdated || self.may_book_lack()? || is_time_to_repeat(state.renewed_at, self.0.wall());
         Ok((is_old && state.id.number > 0 || !UNPUBLISHED.is_empty(self.0)?)
             && !self.0.groups().post_keys(&all_staff(&by))?.is_empty())
     }
@@ -162,19 +192,31 @@ impl Staff<'_> {
         }
         let (registry, held) = (Registry::of(tx.identity()), self.book_record()?);
         let entries = Vec::from_iter(people.iter().map(|person| person.entry.clone()));
-        let put = registry
-            .with(&held, &list_key, state.epoch, &entries, &self.teams_for_book(&people))
-            .upload(held.id().number, Shelves::default());
+        let next = match self.book_keeping()? {
+            BookKeeping { may_lack: true, age, .. } if entries.is_empty() => {
+                registry.vouching(&held, &list_key, state.epoch, age)
+            }
+            _ => registry.with(&held, &list_key, state.epoch, &entries, &self.teams_for_book(&people)),
+        };
+        let put = next.upload(held.id().number, Shelves::default());
         Ok(put.into_iter().next().map(|put| task(Op::PutRecord(put.into()), Some(registry.admin().clone()))))
     }
 
     pub(crate) fn book_put_answered(self, put: &Put, is_taken: bool) -> Result<()> {
-        let next = self.book_record()?.followed_by(put.record.clone(), put.slots.clone());
+        let held = self.book_record()?;
+        let shuts_out = held.record().is_some_and(|old| old.record.poster != put.record.record.poster);
+        let next = held.followed_by(put.record.clone(), put.slots.clone());
         if !is_taken || next.lacking() != Shelves::default() {
             return self.read_book_again();
         }
         self.change_book(|state| state.renewed_at = self.0.wall())?;
-        self.adopt_book(&next)
+        let keeping = self.book_keeping()?;
+        let may_lack = keeping.may_lack;
+        if shuts_out {
+            self.0.set_setting(KEEPING, &BookKeeping { awaits_mirror: true, ..keeping })?;
+        }
+        self.adopt_book(&next)?;
+        if may_lack && UNPUBLISHED.is_empty(self.0)? { self.read_book_again() } else { Ok(()) }
     }
 
     /// The swarm's book stands, even if it is older than the one held. Entries merge, so nothing known is lost by that.
@@ -184,6 +226,15 @@ impl Staff<'_> {
             pages.first().map(|page| (page.record.clone(), page.lacking)).unwrap_or_default();
         if known.id != state.id {
             return Ok(());
+        }
+        let said = pages.last().and_then(RecordPage::keeping);
+        let keeping = BookKeeping {
+            may_lack: said.is_none_or(|it| it.whole_in.is_none()),
+            age: said.map(|it| it.receipt.age),
+            awaits_mirror: said.is_some_and(|it| it.awaits_mirror),
+        };
+        if keeping != self.book_keeping()? {
+            self.0.set_setting(KEEPING, &keeping)?;
         }
         let is_same = record.as_ref().map(|it| it.id()).unwrap_or_default() == state.id;
         if !is_same || lacking != Shelves::default() || state.opened != state.id.number {

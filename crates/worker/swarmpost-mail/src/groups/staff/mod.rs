@@ -165,7 +165,8 @@ impl Staff<'_> {
     /// How many changes to locks, the book and teams are not yet in force.
     pub(crate) fn owed(self) -> Result<u64> {
         let teams = teams::UNSETTLED.count(self.0)? + self.unmet_counts()?[0] + self.recalled()?;
-        Ok(self.0.locks().owed()? + book::UNPUBLISHED.count(self.0)? + teams)
+        let book = book::UNPUBLISHED.count(self.0)? + u64::from(self.awaits_book_mirror()?);
+        Ok(self.0.locks().owed()? + book + teams)
     }
 
     /// How many have failed.

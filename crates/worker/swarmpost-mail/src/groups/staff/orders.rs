@@ -55,7 +55,7 @@ impl Staff<'_> {
         let mut is_open = self.is_queued(entry, unmet)?
             || !UNPUBLISHED.is_empty(tx)?
             || tx.groups().is_changing(&self.own_list())?
-            || shuts_out(order, entry) && !self.is_book_named()?;
+            || shuts_out(order, entry) && (!self.is_book_named()? || self.awaits_book_mirror()?);
         for address in entry.addresses() {
             is_open |= tx.locks().is_open(&address)? && !tx.locks().is_looking_at(&address)?;
         }
