@@ -8,3 +8,4 @@
 - [Push-back at relays](push-back.md)
 - [Overload that is announced](overload.md)
 - [Guards on several cores](guard-lanes.md)
+- [Appointments at a crowded read guard](appointments.md)

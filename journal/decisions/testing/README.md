@@ -9,3 +9,4 @@
 - [The simulator](simulator.md)
 - [Taking the whole fleet to real machines](fleet.md)
 - [The whole fleet, a second time](whole-fleet.md)
+- [A lab that shows a storm, and where its time goes](storm.md)

@@ -130,6 +130,28 @@ fn a_backlog_has_its_correspondents_and_the_swarms_order_and_posters_read_their_
 }
 
 #[test]
+fn a_crowd_finds_changed_records_at_starved_guards() {
+    let (_turn, out) = (take_turn(), tempfile::tempdir().unwrap());
+    let (file, run) = (out.path().join("scenario.toml"), out.path().join("run"));
+    let wire_bytes = |changed: bool| {
+        let scenario = format!(
+            "name = 'a'\nduration = '6s'\nfleet = {{ nodes = 10, read_guard_cpu = 0.05 }}
+            workers = [{{ name = 'back', count = 40, wake_at = '1s', receive = 'poll:300s' }}]
+            groups = [{{ count = 5, members = 40, backlog = 2, changed = {changed} }}]"
+        );
+        fs::write(&file, scenario).unwrap();
+        assert_passed(&lab().arg("run").arg(&file).arg("--out").arg(&run).output().unwrap());
+        let report = report(&run);
+        let mut notes = report["notes"].as_array().unwrap().iter().filter_map(Value::as_str);
+        let used = notes.find_map(|note| note.strip_prefix("CPU of read guards: ")).unwrap();
+        assert!(used.trim_end_matches(" s").parse::<f64>().unwrap() <= 0.4, "{used}");
+        report["classes"]["back"]["wire_bytes_per_byte"].as_f64().unwrap()
+    };
+    let (same, changed) = (wire_bytes(false), wire_bytes(true));
+    assert!(changed > 1.3 * same, "{changed} bytes on the link for each byte, and otherwise {same}");
+}
+
+#[test]
 fn a_run_on_many_machines_outlives_one_that_restarts_and_one_that_is_lost() {
     let (_turn, folder) = (take_turn(), tempfile::tempdir().unwrap());
     let [a, b] = rand::random::<[u8; 2]>();

@@ -89,11 +89,17 @@ pub async fn main(Arguments { tier, percent, times, polls, rig, bench }: Argumen
         },
         f64::from(percent) / 100.0,
     );
-    let ((links, pace), loaded) = (Pace::InFlight(IN_FLIGHT).over_links(), target.clone());
-    let load = move |link, window| loaded.clone().load(link, pace, window);
-    let peak = bench.measure(&[], links, load).await?.per_second.max(1.0);
+    let measure_peak = async |(links, pace)| {
+        let loaded = target.clone();
+        let load = move |link, window| loaded.clone().load(link, pace, window);
+        anyhow::Ok(bench.measure(&[], links, load).await?.per_second.max(1.0))
+    };
+    let peak = measure_peak(Pace::InFlight(IN_FLIGHT).over_links()).await?;
 
     let links = (peak * f64::from(times) / RATE_PER_LINK).ceil();
+    // A few busy links share their packets, so a guard serves more on those than it ever could on the surge's many.
+    let spread_peak =
+        measure_peak((links as usize, Pace::InFlight(IN_FLIGHT.div_ceil(links as usize)))).await?;
     let (from, length) = (Instant::now() + WARMUP, Duration::from_secs(bench.seconds.into()));
     let timetable = Timetable {
         from,
@@ -110,9 +116,9 @@ pub async fn main(Arguments { tier, percent, times, polls, rig, bench }: Argumen
     counts.first_failure.iter().for_each(|why| eprintln!("the first failure: {why}"));
     target.read_back().await?;
     println!(
-        "peak_per_second={peak:.0} failed={} {}",
+        "peak_per_second={peak:.0} peak_on_same_links_per_second={spread_peak:.0} failed={} {}",
         counts.failed,
-        timetable.figures(&lock(&fates), peak)?
+        timetable.figures(&lock(&fates), peak, spread_peak)?
     );
     Ok(true)
 }
@@ -169,13 +175,14 @@ async fn load_link(
 }
 
 impl Timetable {
-    fn figures(&self, fates: &[Fate], peak: f64) -> Result<String> {
+    fn figures(&self, fates: &[Fate], peak: f64, spread_peak: f64) -> Result<String> {
         let surge = self.from..self.to;
         let offered = Vec::from_iter(fates.iter().filter(|fate| surge.contains(&fate.due)));
         let prompt = offered.iter().filter(|fate| fate.heard_seconds <= PROMPT_SECONDS).count();
         let wait = |fate: &Fate| Some((fate.served_at? - fate.due).as_secs_f64());
         let waits = Spread::of(offered.iter().copied().filter_map(wait)).context("nothing was served")?;
         let served = fates.iter().filter(|fate| fate.served_at.is_some_and(|at| surge.contains(&at))).count();
+        let rate = served as f64 / (self.to - self.from).as_secs_f64();
         // Things are normal again once 99% of the requests that are yet to come are served promptly.
         let is_bad = |fate: &&Fate| wait(fate).is_none_or(|wait| wait > PROMPT_SECONDS);
         let after = || fates.iter().filter(|fate| fate.due >= self.to);
@@ -186,11 +193,12 @@ impl Timetable {
         };
         let normal = bad.iter().enumerate().find(is_normal_from).map(|(_, at)| at).or(bad.last());
         Ok(format!(
-            "served_p50_s={:.2} served_p99_s={:.2} prompt_percent={:.1} share_of_peak={:.2} normal_after_s={:.1}",
+            "served_p50_s={:.2} served_p99_s={:.2} prompt_percent={:.1} share_of_peak={:.2} share_on_same_links={:.2} normal_after_s={:.1}",
             waits.p50,
             waits.p99,
             100.0 * prompt as f64 / offered.len() as f64,
-            served as f64 / (self.to - self.from).as_secs_f64() / peak,
+            rate / peak,
+            rate / spread_peak,
             normal.copied().unwrap_or_default().as_secs_f64(),
         ))
     }

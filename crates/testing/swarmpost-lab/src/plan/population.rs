@@ -129,6 +129,11 @@ impl Population {
         Identity::from_seed(self.seed.bytes("founder", group))
     }
 
+    /// Somebody who leaves or joins a group whose record changes, and is no worker.
+    pub fn passer_by(&self, group: usize, which: usize) -> Identity {
+        Identity::from_seed(self.seed.bytes("passer-by", 2 * group + which))
+    }
+
     pub fn charter(&self, group: usize) -> Charter {
         Charter::new(&self.founder(group), [0; 16])
     }

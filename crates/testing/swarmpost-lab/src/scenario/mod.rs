@@ -234,6 +234,9 @@ pub struct GroupSpec {
     pub backlog: usize,
     #[serde(default)]
     pub urgent: f64,
+    /// Whether its record has changed since its members last read it.
+    #[serde(default)]
+    pub changed: bool,
 }
 
 fn yes() -> bool {

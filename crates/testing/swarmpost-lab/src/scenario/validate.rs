@@ -34,9 +34,9 @@ impl Scenario {
                 || self.workers.iter().any(|class| class.count > 0 && class.popularity > 0.0),
             "workers send, but nobody has a `popularity` above 0"
         );
-        // The founder takes one seat.
-        let members_max = workers.min(swarmpost_group::MEMBERS_MAX - 1);
         for group in &self.groups {
+            // The founder takes one seat, and whoever is replaced another.
+            let members_max = workers.min(swarmpost_group::MEMBERS_MAX - 1 - usize::from(group.changed));
             ensure!(group.count <= WORKERS_MAX, "there may be at most {WORKERS_MAX} groups");
             ensure!(
                 (1..=members_max).contains(&group.members),

@@ -36,7 +36,8 @@ pub async fn found(depot: &Depot, people: &Population, groups: impl Iterator<Ite
     let found = |group: usize| {
         let (founder, charter) = (people.founder(group), people.charter(group));
         let members = people.groups[group].members.iter().map(|&member| people.identity(member).address());
-        let intents = [Intent { id: [1; 8], made_at: 0, wish: Wish::Add(members.collect()) }];
+        let leaver = people.groups[group].spec.changed.then(|| people.passer_by(group, 0).address());
+        let intents = [Intent { id: [1; 8], made_at: 0, wish: Wish::Add(members.chain(leaver).collect()) }];
         depot.run(move |courier| async move {
             let empty = Group::founding(&founder, charter.nonce, &format!("group {group}"), false);
             let changed = empty.change(&founder, &intents, 0, &mut system_random());
@@ -70,6 +71,23 @@ impl Groups {
             })
         };
         stream::iter(groups).map(fetch).buffer_unordered(AT_ONCE).try_collect().await.map(Self)
+    }
+
+    /// Replaces one member, who is no worker, in each of `groups` that is to have changed. So it gets a new key.
+    pub async fn change(&self, depot: &Depot, people: &Population, groups: &[usize]) -> Result<()> {
+        let change = async |&number: &usize| {
+            let [leaver, joiner] = [0, 1].map(|which| vec![people.passer_by(number, which).address()]);
+            let intents = [(2, Wish::Remove(leaver)), (3, Wish::Add(joiner))];
+            let intents = intents.map(|(id, wish)| Intent { id: [id; 8], made_at: 0, wish });
+            let group = self.get(number);
+            let changed = group.change(&people.founder(number), &intents, 0, &mut system_random());
+            let (held, key) =
+                changed.and_then(|changed| changed.next).context("a group cannot be changed")?;
+            let (mailbox, base) = (group.mailbox, group.held.id().number);
+            depot.run(move |courier| async move { upload(&courier, mailbox, &held, base, &key).await }).await
+        };
+        let changing = groups.iter().filter(|&&group| people.groups[group].spec.changed);
+        stream::iter(changing).map(change).buffer_unordered(AT_ONCE).try_collect().await
     }
 
     pub fn get(&self, group: usize) -> &Group {

@@ -119,12 +119,14 @@ pub async fn main() -> Result<()> {
     let (context, feed, population) = (&site.context, &site.feed, &site.context.plan.population);
 
     let mailboxes = share.workers.iter().copied().map(Mailbox::Worker);
-    let mailboxes = Vec::from_iter(mailboxes.chain(own_groups.into_iter().map(Mailbox::Group)));
+    let mailboxes = Vec::from_iter(mailboxes.chain(own_groups.iter().copied().map(Mailbox::Group)));
     let member = |&worker: &usize| (population.identity(worker), &population.workers[worker].groups[..]);
     site.groups.put_lists(&depot, share.workers.iter().map(member)).await?;
     backlog::load(&site, &depot, &mailboxes).await?;
-    drop(depot);
     feed.pass(Stage::Stored).await?;
+    // Every process has fetched the first records by now, and those are what its workers are handed.
+    site.groups.change(&depot, population, &own_groups).await?;
+    drop(depot);
     for (writer, post) in (0..population.groups.len()).flat_map(|group| context.plan.posts(group)) {
         sends.entry(writer).or_default().push(post);
     }
