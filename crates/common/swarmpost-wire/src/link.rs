@@ -417,7 +417,7 @@ pub enum Down {
     },
     /// The stream ends without a last reply.
     Broken(Breakage),
-    /// The guard has the onion, and either a spare route for it or cause to expect a wait. It may say so again.
+    /// The guard has the onion, which came with a spare route or must wait. It may say so again.
     Taken {
         /// How long the worker need not retry. Any spare leaves by then.
         spare_after_ms: u16,

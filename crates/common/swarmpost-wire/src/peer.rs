@@ -41,7 +41,7 @@ pub enum FrameOf<P> {
     Member(P),
     /// Maps, reports and orders, in the encoding of [`crate::report`].
     Control(P),
-    /// From a middle to a guard.
+    /// From a middle to a guard. From a guard, it asks for one.
     Reach(Reach),
     /// A [`crate::deposits::Slip`] between a shard's leader and a directory node.
     Deposits(P),

@@ -106,6 +106,7 @@ impl Relay {
             (Some(NodeRole::Storage), PeerFrame::Member(bytes)) => {
                 self.peers.set_isolated(from, codec::decode(&bytes) == Ok(Isolated(true)))
             }
+            (Some(NodeRole::Relay), PeerFrame::Reach(_)) if is_for_middle => self.tell_reach(cx, from),
             (Some(NodeRole::Relay), PeerFrame::Pong) => {
                 self.guard.throttle.note_delay(self.peers.delays.high(cx.now.moment));
             }
@@ -145,6 +146,13 @@ impl Relay {
         }
     }
 
+    /// Tells a guard that has heard nothing yet, and so takes the reach to be `Most`.
+    fn tell_reach(&self, cx: &mut Context<'_>, node: NodeId) {
+        if self.reach != Reach::Most {
+            reach::tell(cx, node, self.reach);
+        }
+    }
+
     fn review_reach(&mut self, cx: &mut Context<'_>) {
         if cx.network.roster.duty(cx.me) != Some(Duty::Middle) {
             self.guard.reach = reach::of_guard(cx, &self.peers);
@@ -154,6 +162,7 @@ impl Relay {
             if std::mem::replace(&mut self.middles_heard, heard) != self.middles_heard {
                 self.watches.note_change();
             }
+            self.middles_heard.iter().for_each(|&middle| self.peers.ask_reach(cx, middle));
             self.guard.throttle.middles = self.middles_heard.len();
             return self.links.set_hampered(cx, reach::is_hampered(cx, &self.peers));
         }
@@ -205,9 +214,7 @@ impl Role for Relay {
             Event::Peer(from, frame) => self.on_frame(cx, from, frame),
             Event::PeerUp(node) => {
                 self.peers.up(cx, node);
-                if self.reach != Reach::Most {
-                    reach::tell(cx, node, self.reach);
-                }
+                self.tell_reach(cx, node);
             }
             Event::PeerDown(node) => {
                 self.peers.down(node);

@@ -206,8 +206,9 @@ impl Guard {
             let is_timed = number.is_some_and(|number| self.throttle.note_departure(now, number));
             let place = peers.note_onion(cx, middle, work(asking.payload.len()), is_timed);
             self.legs.insert(leg, Attempt { stream: key, route, sent_at: now, place });
+            let late_after = peers.round_trip(middle) + self.spare_timer.wait(asking.payload.len());
             if !asking.untried.is_empty() {
-                wait = peers.round_trip(middle) + self.spare_timer.wait(asking.payload.len());
+                wait = late_after;
             }
             if let Some(number) = number {
                 asking.left = Some((now, number));
@@ -215,6 +216,9 @@ impl Guard {
                     asking.was_throttled || asking.timer != NEVER && !asking.rank.is_urgent();
                 if !asking.untried.is_empty() || was_told_of_long_wait {
                     announce(cx, key, wait);
+                } else if route > 0 {
+                    // The worker gave a spare, and so takes a lack of this receipt for a lost onion.
+                    announce(cx, key, late_after);
                 }
             } else {
                 self.spares_total += 1;

@@ -392,7 +392,7 @@ fn a_dead_middle_is_passed_over_at_once() {
     bench.ask(1, &[7, 8]);
     assert_eq!(bench.event(Event::PeerDown(NodeId(7))).opened()[0].0, 8);
     let skipped = bench.ask(2, &[7, 9]);
-    assert!(skipped.downs.is_empty() && skipped.opened()[0].0 == 9);
+    assert!(matches!(skipped.downs[..], [Down::Taken { .. }]) && skipped.opened()[0].0 == 9);
     assert_eq!(bench.event(Event::PeerDown(NodeId(8))).downs, [Down::Broken(Breakage::Lost)]);
 }
 

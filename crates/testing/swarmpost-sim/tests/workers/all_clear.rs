@@ -90,12 +90,15 @@ fn onions_for_a_text(world: &mut World, from: Worker, to: Worker) -> usize {
 
 #[test]
 fn a_lone_text_takes_one_onion_though_nodes_are_down() {
-    let mut world = world(1, 9, 10);
-    let bob = writer(&mut world);
-    let middle = world.network().map.relays_with(Duty::Middle).next().unwrap().0;
-    [middle, swarm_of(&world, bob)[4]].into_iter().for_each(|node| world.kill(node));
-    for (habit, alice) in senders(&mut world, &HABITS[..4]) {
-        assert_eq!(onions_for_a_text(&mut world, alice, bob), 1, "{habit:?}");
+    // On about half of these, some sender's first route is by the dead middle.
+    for seed in 1..9 {
+        let mut world = world(seed, 9, 10);
+        let bob = writer(&mut world);
+        let middle = world.network().map.relays_with(Duty::Middle).next().unwrap().0;
+        [middle, swarm_of(&world, bob)[4]].into_iter().for_each(|node| world.kill(node));
+        for (habit, alice) in senders(&mut world, &HABITS[..4]) {
+            assert_eq!(onions_for_a_text(&mut world, alice, bob), 1, "{habit:?}, seed {seed}");
+        }
     }
 }
 

@@ -177,15 +177,19 @@ impl QuicMux {
             if self.gathers_until > Some(now) {
                 return Ok(self.gathers_until);
             }
-            let (paced, owes_resends, repeat) = {
+            let (paced, may_skip_pace, owes_resends, repeat) = {
                 let flight = self.flight.state();
                 (
                     flight.paced_packets(now),
+                    !flight.controller.has_ceiling() && self.end == End::Worker,
                     flight.owes_resends,
                     self.probes.repeat(flight.acknowledged_through),
                 )
             };
+            let is_probe_due = std::mem::take(&mut self.probes.is_unsent) && may_skip_pace;
             let packets = match paced {
+                // Probes that waited for the pace would share a packet and its fate, while each knock has its own.
+                Err(_) if is_probe_due => 1,
                 // quinn would fill all but the last of several, and leave parity no room for its header.
                 Ok(_) if self.parity.is_on() || repeat.is_some() => 1,
                 Ok(packets) => packets.min(self.socket.max_transmit_segments().min(SEGMENTS_MAX) as u64),
@@ -193,7 +197,11 @@ impl QuicMux {
             };
             let held_until =
                 self.gauge.as_ref().and_then(|(gauge, _)| lock(gauge).holds_data_until(now.into()));
-            let room = [packets, if held_until.is_some() { 0 } else { packets }];
+            let room = if paced.is_err() {
+                [0, 0]
+            } else {
+                [packets, if held_until.is_some() { 0 } else { packets }]
+            };
             let written = if owes_resends { Written::default() } else { self.write(room, outbox, events) };
             if let Some(probe) = repeat.clone().filter(|_| written.has_data || owes_resends) {
                 self.connection.datagrams().send(probe, true).ok();

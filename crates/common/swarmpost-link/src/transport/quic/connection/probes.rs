@@ -16,6 +16,8 @@ const UNNUMBERED: u8 = 0;
 #[derive(Default)]
 pub struct Probes {
     pub sent_at: Option<Instant>,
+    /// Whether the last has yet to be offered to the connection.
+    pub is_unsent: bool,
     sent: u8,
     heard: u8,
     datagram: Bytes,
@@ -35,7 +37,7 @@ impl Probes {
     pub fn next(&mut self, now: Instant, end: End, is_browser: bool) -> Bytes {
         let is_numbered = end == End::Worker || self.heard != UNNUMBERED;
         self.sent = if is_numbered { self.sent % u8::MAX + 1 } else { UNNUMBERED };
-        self.sent_at = Some(now);
+        (self.sent_at, self.is_unsent) = (Some(now), true);
         self.datagram = [if is_browser { web_transport::PROBE } else { &[] }, &[self.sent]].concat().into();
         self.datagram.clone()
     }
