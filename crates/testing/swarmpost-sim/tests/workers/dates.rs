@@ -132,7 +132,14 @@ fn lose_at_random(seed: u64) -> [usize; 3] {
 #[test]
 fn over_random_losses_outages_and_retentions_mail_arrives_or_is_called_lost_and_none_is_revived() {
     let add = |all: [usize; 3], one: [usize; 3]| std::array::from_fn(|place| all[place] + one[place]);
-    let [gone, arrived, told] = (0..10).map(lose_at_random).fold([0; 3], add);
+    // Which fates a seed meets moves with every change to the draws, so more seeds follow until each has been met.
+    let mut counts = [0; 3];
+    for first in (0..50).step_by(10) {
+        if counts.contains(&0) {
+            counts = on_seeds(first..first + 10, lose_at_random).into_iter().fold(counts, add);
+        }
+    }
+    let [gone, arrived, told] = counts;
     println!("{gone} stayed gone, {arrived} arrived, and {told} were left to their sender");
     assert!(gone > 0 && arrived > 0 && told > 0);
 }
