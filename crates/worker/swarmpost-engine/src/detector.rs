@@ -84,6 +84,8 @@ pub(crate) struct Inquiry {
     knocks: BTreeMap<LinkId, Knock>,
     /// How many answers to knocks have been timed, and the least that one took.
     timed: (u32, Duration),
+    /// Whether a relay that seemed frozen has answered a ring.
+    has_one_woken: bool,
     /// Where each relay answered. The invite may know other addresses for it than the map does.
     doors: BTreeMap<RelayKey, Target>,
     answers: BTreeMap<Witness, Answers>,
@@ -108,6 +110,7 @@ impl Inquiry {
             has_knocked_by_tcp: false,
             knocks: BTreeMap::new(),
             timed: (0, Duration::MAX),
+            has_one_woken: false,
             doors: BTreeMap::new(),
             answers: BTreeMap::new(),
             unanswered_since: None,
@@ -205,6 +208,11 @@ impl Inquiry {
         if self.timed.0 > 1 && self.timed.1 > last + PAUSE { self.timed.1 } else { last }
     }
 
+    /// Whether a handshake that gave `rtt` has sat through a hang: frozen relays have woken, and knocks were far quicker.
+    pub(crate) fn explains(&self, rtt: Duration) -> bool {
+        self.has_one_woken && rtt.saturating_sub(timing::REST) > self.timed.1
+    }
+
     /// From when no relay can be said to be in reach.
     pub(crate) fn cut_off_at(&self, rtt: Duration) -> Option<Moment> {
         self.unanswered_since.map(|since| since + timing::outage(rtt))
@@ -290,6 +298,7 @@ impl Inquiry {
         let Some(witness) = witness.or(knock.as_ref().map(|knock| knock.witness)) else { return };
         if let Some(Knock { at, target, is_ring, .. }) = knock {
             self.doors.insert(key_of(&target), target);
+            self.has_one_woken |= is_ring;
             if !is_ring {
                 self.timed = (self.timed.0 + 1, self.timed.1.min(now - at));
             }

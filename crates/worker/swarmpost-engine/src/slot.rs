@@ -162,6 +162,11 @@ impl GuardSlot {
         }
     }
 
+    /// See [`Inquiry::explains`].
+    pub(crate) fn explains(&self, rtt: Duration) -> bool {
+        self.inquiry.as_ref().is_some_and(|inquiry| inquiry.explains(rtt))
+    }
+
     pub(crate) fn on_up(&mut self, cx: &mut Context, id: LinkId, rtt: Duration) {
         let Some(dial) = self.dialler.take(id) else { return };
         let link = dial.come_up(cx.now, rtt);

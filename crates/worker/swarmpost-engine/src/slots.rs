@@ -135,7 +135,9 @@ impl GuardSlots {
 
     pub(crate) fn on_up(&mut self, cx: &mut Context, id: LinkId, rtt: Duration, is_all_clear: bool) {
         self.slots.iter_mut().for_each(|slot| slot.on_up(cx, id, rtt));
-        cx.memory.rtt = rtt;
+        if !self.slots.iter().any(|slot| slot.explains(rtt)) {
+            cx.memory.rtt = rtt;
+        }
         self.find(id).into_iter().for_each(|link| link.all_clear = is_all_clear.then_some(true));
     }
 
