@@ -9,7 +9,8 @@ The guard now sends the receipt in that case too. That costs one small frame, in
 
 **N4202.** A middle tells its reach when a connection comes up, and when the reach changes. A node that is being admitted has connections before it is a relay, and dropped what it was told then.
 That guard took the middle's reach to be `Most` for as long as the connection lasted. It could then withhold the all-clear, so that every send through it began with a probe. It would also have missed a middle that reaches nothing.
-A guard now asks once, by a frame of a few bytes, if it has been told nothing.
+A guard that cannot give the all-clear now asks each middle that has told it nothing, once, by a frame of a few bytes.
+Asking at every new connection worked as well, but it added frames to every simulated world, and the moved draws failed four other tests.
 
 **A wrong fix.** The middle was first made to answer a guard's first ping. That changed nothing, since the agent answers pings and the relay never sees them.
 

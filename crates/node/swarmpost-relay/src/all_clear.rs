@@ -28,6 +28,11 @@ impl AllClear {
         self.is_given
     }
 
+    /// Whether it is unwarranted, though the middles have had time to speak.
+    pub fn is_lacking(&self, now: Moment) -> bool {
+        !self.is_warranted && self.started_at.is_some_and(|at| now - at >= STARTING_TIME)
+    }
+
     /// What to tell the workers, if it has changed.
     pub fn review(&mut self, now: Moment) -> Option<bool> {
         let is_starting = now - *self.started_at.get_or_insert(now) < STARTING_TIME;

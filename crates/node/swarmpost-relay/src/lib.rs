@@ -162,7 +162,6 @@ impl Relay {
             if std::mem::replace(&mut self.middles_heard, heard) != self.middles_heard {
                 self.watches.note_change();
             }
-            self.middles_heard.iter().for_each(|&middle| self.peers.ask_reach(cx, middle));
             self.guard.throttle.middles = self.middles_heard.len();
             return self.links.set_hampered(cx, reach::is_hampered(cx, &self.peers));
         }
@@ -187,6 +186,9 @@ impl Relay {
             tracing::info!(is_given, "telling workers whether every swarm is in reach");
             cx.out.push(Action::AllClear(is_given));
             self.links.set_all_clear(cx, is_given);
+        }
+        if self.all_clear.is_lacking(cx.now.moment) {
+            self.middles_heard.iter().for_each(|&middle| self.peers.ask_reach(cx, middle));
         }
         if self.all_clear.is_given() {
             // Nobody speaks for middles that have all frozen, either.

@@ -45,7 +45,8 @@ struct Peer {
     is_isolated: bool,
     /// What it has said, if it is a middle.
     reach: Reach,
-    is_reach_asked: bool,
+    /// Whether it has told its reach, or has been asked.
+    is_reach_settled: bool,
     /// When it was last heard, or began to be watched.
     quiet_since: Moment,
     heard_at: Moment,
@@ -89,15 +90,16 @@ impl Peers {
     }
 
     pub fn set_reach(&mut self, middle: NodeId, reach: Reach) {
-        self.all.entry(middle).or_default().reach = reach;
+        let peer = self.all.entry(middle).or_default();
+        (peer.reach, peer.is_reach_settled) = (reach, true);
         self.has_changed = true;
     }
 
     /// Asks a middle for its reach, once on each connection, unless it has told it. What a middle says before this node has
     /// become a guard is lost.
     pub fn ask_reach(&mut self, cx: &mut Context<'_>, middle: NodeId) {
-        let peer = self.all.get_mut(&middle).filter(|peer| peer.is_connected && peer.reach == Reach::Most);
-        if peer.is_some_and(|peer| !std::mem::replace(&mut peer.is_reach_asked, true)) {
+        let peer = self.all.get_mut(&middle).filter(|peer| peer.is_connected);
+        if peer.is_some_and(|peer| !std::mem::replace(&mut peer.is_reach_settled, true)) {
             cx.send(middle, PeerFrame::Reach(Reach::Most));
         }
     }
