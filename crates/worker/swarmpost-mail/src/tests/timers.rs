@@ -169,3 +169,23 @@ fn a_stranger_is_not_told_of_a_change_and_a_revoked_contact_is_given_up() {
     device.with(|tx| tx.outgoing().mark_refused(&key.mailbox(), &parcels, &Refusal::Revoked));
     assert_eq!((parcels.len(), waiting()), (1, 0));
 }
+
+#[test]
+fn a_message_that_was_written_before_any_timer_stays_though_a_timed_one_overtakes_it() {
+    // Sealed before the timer was set, as one that a member hands over is; and after, within the same second.
+    for (is_sealed_first, later) in [(true, 5000), (false, 0)] {
+        let (ann, bob) = (Device::of(peer()), Device::new());
+        let key = bob.store.identity().address().0;
+        let seal = |place| ann.with(|tx| tx.outgoing().head_parcel(&bob.mailbox(), place)).unwrap().item;
+        ann.wall.set(WallTime(DAY_MS));
+        ann.with(|tx| tx.post(&key, Message::text("stays"), None));
+        let early = seal(1);
+        ann.wall.set(WallTime(DAY_MS + later));
+        ann.with(|tx| tx.set_timer(&key, 60));
+        let items = vec![seal(2), if is_sealed_first { early } else { seal(1) }];
+        let page = Page { items, saved_at: vec![WallTime(1), WallTime(2)], ..Page::default() };
+        bob.with(|tx| tx.incoming().take_page(&bob.mailbox(), &page));
+        bob.with(|tx| tx.mark_one_read(tx.rows_of(&peer().address().0)?[0]));
+        assert_eq!((bob.with(|tx| tx.timer(&peer().address().0)), bob.count_after(2)), (Some(60), 1));
+    }
+}

@@ -47,6 +47,7 @@ const UNQUEUED: Table<Option<Timer>> = Table::new(Kind::UnqueuedTimer);
 const AHEAD_SECONDS_MAX: u64 = 500 * 365 * 24 * 60 * 60;
 /// The date of a timer that is only its message's. It is past that limit in every release, so no conversation takes it.
 const OWN: u64 = u64::MAX;
+const STAYS: Timer = Timer { set_at: OWN, seconds: 0 };
 
 #[derive(Serialize, Deserialize)]
 struct Timed {
@@ -164,12 +165,12 @@ impl Timers<'_> {
         Ok(self.timed(row, id)?.map(|timed| timed.timer.seconds))
     }
 
-    /// What a message's letter says. One that was queued before a timer was set says nothing.
+    /// What a message's letter says. One that was written before the first timer says that it stays, since it may be overtaken.
     pub(crate) fn to_send(self, row: Row, record: &Record) -> Result<Option<Timer>> {
         match (self.timed(row, record.id)?, UNTIMED.get(self.0, &subject(row))?) {
             (Some(timed), _) => Ok(Some(timed.timer)),
             (None, Some((id, off))) if id == record.id => Ok(Some(off)),
-            _ => Ok(self.in_force(&record.mailbox.0)?.filter(|timer| timer.seconds == 0)),
+            _ => Ok(self.in_force(&record.mailbox.0)?.map(|now| if now.seconds == 0 { now } else { STAYS })),
         }
     }
 
@@ -219,7 +220,7 @@ impl Timers<'_> {
     }
 
     /// A message gets the timer that it has `brought`, which is what its author saw. A newcomer's has none, and gets
-    /// the one in force if an earlier letter in its mailbox had that.
+    /// the one in force if an earlier letter in its mailbox had that, unless it says that it was written before.
     pub(crate) fn note_received(
         self,
         row: Row,
@@ -236,7 +237,8 @@ impl Timers<'_> {
         let in_force = self.in_force(conversation)?;
         let earlier = ANNOUNCED
             .get(self.0, &conversation.0)?
-            .filter(|(it, at)| Some(*it) == in_force && Some(*at) <= record.saved_at);
+            .filter(|(it, at)| Some(*it) == in_force && Some(*at) <= record.saved_at)
+            .filter(|(it, _)| it.set_at <= record.written_at.0 / 1000);
         let timer = brought.or(earlier.map(|(timer, _)| timer)).filter(|timer| timer.seconds > 0);
         if let Some((timer, end)) = self.kept_end(conversation, record)? {
             self.resume(row, record.id, timer, end)
