@@ -354,6 +354,8 @@ impl Work {
             }
             Wish::SetTimer(timer) if Some(*timer) > self.terms.timer => {
                 self.terms.timer = Some(*timer);
+                // A swarm takes posts for any record that has the same key.
+                self.new_key = true;
                 self.tell(EventKind::TimerSet, &[]);
                 return Ok(());
             }

@@ -62,6 +62,7 @@ pub(crate) enum Kind {
     TimerEnd,
     Unfinished,
     Rider,
+    LongerTimer,
 }
 
 impl<T: Serialize + DeserializeOwned> Table<T> {

@@ -100,3 +100,26 @@ fn open_n1835_a_restored_device_keeps_its_blocks_while_the_lists_swarm_is_down()
     world.run(Duration::from_secs(60));
     assert!(texts(world, restored, theirs.0).is_empty(), "N1835");
 }
+
+#[test]
+fn a_post_that_is_written_before_its_author_has_fetched_a_timer_gets_it_unless_it_is_longer() {
+    let world = &mut world(907);
+    let (group, [admin, member]) = team(world, 0);
+    for (seconds, is_unconfirmed) in [(3600, false), (0, true)] {
+        world.set_online(member, false);
+        post(world, member, group, "before");
+        world.run(Duration::from_secs(5));
+        world.command(admin, |tx| tx.set_timer(&group, seconds)).unwrap();
+        assert!(world.look(admin, |tx| tx.is_timer_unconfirmed(&group)));
+        world.sync(&[admin]);
+        assert_eq!(world.look(admin, |tx| tx.is_timer_unconfirmed(&group)), is_unconfirmed);
+        post(world, member, group, "after");
+        world.sync(&[member]);
+        world.sync(&[admin]);
+    }
+    let timers = world.look(admin, |tx| {
+        let posts = tx.history(&group, None, 9)?.into_iter();
+        posts.map(|post| Ok(tx.line(post)?.disappears_after)).collect::<Result<Vec<_>, Error>>()
+    });
+    assert_eq!(timers, [None, Some(3600), Some(3600), Some(3600)]);
+}

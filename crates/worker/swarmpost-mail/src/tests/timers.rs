@@ -85,7 +85,7 @@ fn a_message_that_is_packed_later_has_the_timer_that_it_was_written_under() {
             tx.queue_prepared(&tx.unqueued()?[0], Packed::new(&message)?)?;
             tx.timers().to_send(Row(1), &tx.listed(Row(1))?.record)
         });
-        assert_eq!(sent.map(|timer| timer.seconds), then);
+        assert_eq!(sent.map(|timer| timer.seconds), then.or(Some(0)));
     }
 }
 
