@@ -107,6 +107,10 @@ impl Gate for Tx<'_> {
         self.is_signing_out()
     }
 
+    fn prepare_resend(&self, record: &Record) -> Result<bool> {
+        self.safety_calls().prepare_resend(record)
+    }
+
     fn timer_of(&self, row: Row, record: &Record) -> Result<Option<Timer>> {
         self.timers().to_send(row, record)
     }

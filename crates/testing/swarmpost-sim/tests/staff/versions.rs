@@ -222,3 +222,32 @@ fn a_callers_last_words_stand_although_they_leave_or_are_revoked_before_a_member
         assert_eq!(org.on_top(amina), Vec::from_iter((case > 1).then_some("south")), "case {case}");
     }
 }
+
+#[test]
+fn a_loss_brings_no_order_back_without_the_words_that_replaced_it() {
+    for case in 0..3 {
+        let (mut org, [amina]) = Org::of(140 + case, 1);
+        let registrar = org.registrar;
+        let phone = link(&mut org, registrar).unwrap();
+        [phone, registrar].into_iter().for_each(|device| org.visit(device));
+        let swarms = org.world.back_up_swarms();
+        org.call_roll();
+        org.visit(phone);
+        let change = |tx: &Tx| match case {
+            0 => tx.safety_calls().start(&tx.look_up(TEAM)?, "south").map(drop),
+            _ => tx.safety_calls().correct(1, "south"),
+        };
+        org.world.command(phone, change).unwrap();
+        [phone, registrar].into_iter().for_each(|device| org.visit(device));
+        if case == 2 {
+            let row = org.calls(registrar)[0].row.unwrap();
+            org.world.command(registrar, |tx| tx.delete(row)).unwrap();
+        }
+        org.world.restore_swarms(&swarms);
+        org.world.run(Duration::from_mins(1));
+        org.world.start_new_history();
+        org.vouch();
+        [registrar, amina].into_iter().for_each(|device| org.visit(device));
+        assert_eq!(org.on_top(amina), Vec::from_iter((case < 2).then_some("south")), "case {case}");
+    }
+}

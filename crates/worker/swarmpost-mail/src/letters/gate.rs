@@ -84,6 +84,9 @@ pub(crate) trait Gate {
     /// Whether the worker's move to the latest of those may not be in force.
     fn is_moving(&self) -> Result<bool>;
 
+    /// Readies a lost letter to go again, by queueing whatever must follow it. Returns whether it may go.
+    fn prepare_resend(&self, record: &Record) -> Result<bool>;
+
     /// The timer that a letter leaves with.
     fn timer_of(&self, row: Row, record: &Record) -> Result<Option<Timer>>;
 

@@ -5,9 +5,10 @@
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{MessageId, WallTime};
-use swarmpost_envelope::{Content, Opened};
+use swarmpost_envelope::{Address, Content, Opened};
+use swarmpost_store::Record;
 
-use super::{CALLS, Call, Label, SafetyCalls};
+use super::{CALLS, Call, Label, SafetyCalls, words_of};
 use crate::social::{Doubt, LineState};
 use crate::{Entry, MessageRef, Result};
 
@@ -240,6 +241,24 @@ impl SafetyCalls<'_> {
             && (order.has_superseded(version)
                 || order.is_seen_in(call.answers.versions())
                 || self.replacement(&call, &order, &CALLS.all(self.0)?)?.is_some()))
+    }
+
+    /// A lost order must not come back without the words that have replaced it, which may be lost too. So those are posted
+    /// again, unless this device wrote them and will do that anyway. Returns whether the order may go.
+    pub(crate) fn prepare_resend(self, record: &Record) -> Result<bool> {
+        let Some(Label { id, version, .. }) = Label::of(record) else { return Ok(true) };
+        let Some(call) = self.get((Address(record.from), id))? else { return Ok(true) };
+        let (order, all) = (self.order(&call)?, CALLS.all(self.0)?);
+        let latest = match self.replacement(&call, &order, &all)? {
+            Some(number) => all.iter().find(|it| it.number == number).unwrap_or(&call),
+            None if order.has_superseded(version) => &call,
+            None => return Ok(true),
+        };
+        let order = self.order(latest)?;
+        let Some(post) = order.post() else { return Ok(false) };
+        let label = Label { id: latest.id, is_first: false, version: order.version() };
+        let repeat = || self.post(&latest.group, label, words_of(&post.message.text));
+        Ok(post.outgoing || self.0.unless_rejected(repeat)?.is_some())
     }
 
     /// Whether a message is an order that has since been corrected or closed.
