@@ -29,7 +29,7 @@ A worker could give "Driver" to a second address. Any device that was behind the
 
 ## Tests
 
-`account::under_random_edits_merges_and_restores_…` checks on three devices that a name never leads to a second address, on a device or on the list. `behind::mail_by_a_name_reads_nothing_first_…` checks the cost. `device/name_moved_before_the_upgrade` and `name_moved_on_an_unknown_device` begin on 0.6.0.
+`account::under_random_edits_merges_and_restores_…` checks on three devices that a name never leads to a second address, on a device or on the list. It fails at its second seed if a removed name may be chosen again. `behind::mail_by_a_name_reads_nothing_first_…` checks the cost. `device/name_moved_before_the_upgrade` and `name_moved_on_an_unknown_device` begin on 0.6.0. Without the one read, the first sends a message and a group's key to the former address. That read caused [N4265](../../bugs/N4265-first-sync-after-upgrade-and-loss-hangs.md).
 
 ## Limits
 

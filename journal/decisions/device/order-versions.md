@@ -45,12 +45,12 @@ The reserve is 31 MB by default, which is a receipt and an answer of 256 bytes f
 - `Page.room` was first a plain field. Pages that come ahead of the cursor are stored as they came, so that would have changed a stored format. It travels as an extra.
 - N4007's first fix judged every unsaved answer. `groups/saved_answer_exits_3` then failed: an old answer to a revoked caller made a saved one exit with 3. Only calls for help and their ends are judged now.
 - A superseded order first lost its `urgent` mark in JSON. That changed what an old store shows, so it has `superseded` beside the mark.
-- [N4260](../../bugs/N4260-departed-callers-correction-is-ignored.md).
+- A tester found two more ways for earlier words to stay on top: [a caller who has gone](../../bugs/N4260-departed-callers-correction-is-ignored.md), and [a loss](../../bugs/N4264-loss-brings-back-a-superseded-order.md). The property test had neither.
 - `-1,68` cannot be told from two whole numbers (N4018). Four scripts wrote `1,1`, and were changed: whole degrees are 100 km apart, so nobody gives a position in them.
 
 ## Tests
 
-`versions::in_any_order_of_arrival_…` has three devices of one caller correct and remind while offline, and connect in any order, with backups taken in at both ends. It checks that no device ever goes back, that all end on the last words, and that each board says who has and has answered which version.
+`versions::in_any_order_of_arrival_…` has three devices of one caller correct and remind while offline, and connect in any order, with backups taken in at both ends. It checks that no device ever goes back, that all end on the last words, and that each board says who has and has answered which version. It fails at its first seed if a reminder takes a new version, or if any reply counts for every version. The tests of the team's list, the reserve, the board's warning and replaced calls each failed with that part switched off.
 
 ## Limits
 

@@ -52,10 +52,8 @@ impl Tx<'_> {
         if self.are_names_settled()? {
             return Ok(());
         }
-        for row in self.outbox_rows()? {
-            let mailbox = self.db.outbox().get(row)?.map(|queued| queued.mailbox);
-            self.changes.borrow_mut().outbox.extend(mailbox);
-        }
+        let waiting = self.db.outbox().mailboxes()?;
+        self.changes.borrow_mut().outbox.extend(waiting);
         CHECKS.clear(self)?;
         Ok(self.db.remove_setting(UNSETTLED)?)
     }
