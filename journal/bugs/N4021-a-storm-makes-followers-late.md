@@ -10,3 +10,4 @@ Status: fixed
 
 **Tests.** The checker's rule for followers, in every run of the lab. With 800 wakers, and two read guards on 0.06 of a core, it found 37 of 356 texts late before the fix, by up to 27 s.
 `reaching::appointments` in the simulator, `door::tests` in `swarmpost-link`, `appointments` among the tests of links, and `regressions/links/worker_is_told_of_the_line.py`.
+With the returning worker's place taken out, a follower who lost its guard waited 47 s in the simulator's crowd.

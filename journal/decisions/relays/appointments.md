@@ -100,4 +100,4 @@ The mean ships, with a target of 150 ms, which lies between the two and below wh
 
 ## Cost
 
-About 900 lines, without tests, and none removed. A worker who waits pays two round trips, a second first flight of 2.5 kB, and two small packets every 4 to 12 s. A guard with no crowd sets no timer, and pays a few hashes for each new link.
+About 1,300 lines, without tests, and no mechanism removed. A worker who waits pays two round trips, a second first flight of 2.5 kB, and two small packets every 4 to 12 s. A guard with no crowd sets no timer, and pays a few hashes for each new link.

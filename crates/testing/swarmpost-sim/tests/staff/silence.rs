@@ -110,6 +110,21 @@ fn no_urgent_post_reaches_the_revoked_while_the_book_is_silent() {
 }
 
 #[test]
+fn a_post_waits_for_its_authors_turn_in_a_line_and_only_an_urgent_one_is_called_refused() {
+    for is_urgent in [false, true] {
+        let mut case @ Case { zoe, .. } = Case::new(332);
+        let world = &mut case.org.world;
+        world.set_profile(zoe, swarmpost_sim::Profile::MOBILE);
+        let guards = world.network().map.relays_with(swarmpost_map::Duty::Read).map(|(guard, _)| guard);
+        Vec::from_iter(guards).into_iter().for_each(|guard| world.crowd(guard, 260));
+        let row = case.queue("later", is_urgent);
+        assert!(!case.is_saved_after(row, 18));
+        assert_eq!(matches!(case.org.state(zoe, row), State::Refused(_)), is_urgent);
+        assert!(case.is_saved_after(row, 20));
+    }
+}
+
+#[test]
 fn going_on_frees_only_the_posts_that_wait_then() {
     let mut case @ Case { zoe, key, .. } = Case::new(331);
     case.silence();

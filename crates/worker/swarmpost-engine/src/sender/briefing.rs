@@ -127,6 +127,9 @@ impl Briefing {
             {
                 self.briefed.insert(*group, (clocks, through));
                 ended.push(*group);
+            } else if !is_urgent && network.wait_in_line(now).is_some() {
+                // The news has not been asked for yet, so nothing has failed.
+                wait.refuse_at = None;
             } else if wait.refuse_at.take_if(|at| *at <= now).is_some() {
                 tx.outgoing().hold(group)?;
             } else if wait.refuse_at.is_none() && tx.outgoing().awaits_verdict(group)? {
