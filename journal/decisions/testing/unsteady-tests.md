@@ -68,3 +68,34 @@ What the last costs in page faults is not measured. Every figure for CPU and mem
 ## An assertion in quinn
 
 At a load average of 140, `lanes::links_in_every_lane_…` failed once, on a debug assertion in quinn-proto 0.11.19's `pto_time_and_space`. It asserts that a server's probe timer fires only with packets in flight on the current path. The test changes every worker's address, so the timer was probably the old path's. A release build has no such assertion, and sends a needless probe at worst, by reading. Tests now build that library as releases do. The failure was not reproduced.
+
+## The unsteady tests of 0.6.0
+
+| test | what was found | then |
+|---|---|---|
+| `throttled_udp_never_tries_tcp` | **The product's:** [a win of TCP that lapsed](../../bugs/N4200-unconfirmed-win-of-tcp.md). It failed 1 of 96 | 200 of 200 |
+| `stuttering_swarms_…` | Its set-up needs mail to age by less than its retention, which a late signal undoes. That was read, and 6 runs of 6 passed | [Ported](fewer-slow-scripts.md) to the simulator |
+| `long_round_trip_costs_when_idle` | It had five bytes to spare | Left to the simulator's test |
+| `repeated_hangs_deafen_tcp_follower` | Not reproduced. Its last failures were of its set-up, beside a copy of 20 GB on the same disk. It now runs in memory, and tries its `sync` once where it tried twice | 36 of 36 |
+| `bad_middle_after_outage` | It tried a `sync` of 10 s four times, and now tries one of 40 s. The longest took under 5 s | 18 of 18 |
+| `k3_directory_log_forks` | Not reproduced, though it was started detached as when it failed | 40 of 40, in memory |
+
+## Simulated tests that pass by luck
+
+A simulated test is exact for one build. But the world has one stream of random draws, so any new frame or job gives every test new dice. The changes for 0.7.0 did that several times, and three or four of the 275 tests of workers then failed.
+They looked like regressions. Running the *earlier* build under `SWARMPOST_SEED_SHIFT` showed that most were old bugs, which the usual seed had missed.
+
+| test | shifts that failed | cause | after |
+|---|---|---|---|
+| `a_lone_text_takes_one_onion_…` | 23 of 40 | [N4201 and N4202](../../bugs/N4201-lone-text-takes-two-onions.md) | 0 of 24, on eight seeds each |
+| `a_new_followers_first_relay_falls_silent_after_a_handshake_…` | 16 of 24 | [N4204](../../bugs/N4204-false-round-trip-after-a-hang.md) | 0 of 24 |
+| `a_slow_upload_is_never_taken_…` | 10 of 48 | [N4203](../../bugs/N4203-probes-wait-for-the-pace.md) for two of them. The rest are the tail of its bytes and time | Still about one shift in six |
+| `over_random_losses_outages_…` | once | Ten seeds need not meet each of three fates | It plays more seeds until they do |
+
+**Left.** These can still fail when the draws move. None was changed.
+
+- `no_guard_is_given_up_when_a_download_is_throttled_…` failed on 2 shifts of 2 in one build. Of five workers that gave up a guard, three did so at a standstill of TCP, and one on leaving QUIC for TCP. That is N521.
+- `the_dummy_of_a_long_text_keeps_its_place_too` failed on 2 shifts of 13. On one seed of its 96, the real sender put a short text in the same request as a file's head, and the cover did not.
+- `five_hundred_texts_…`, `text_comes_first_…`, `an_hour_of_outages_is_ridden_out_…` and `mail_of_the_last_second_…` each failed when the draws moved, and were not traced here.
+
+**Not tried.** A stream of draws for each pair of nodes would keep most changes from moving other tests' dice. It would hide these bugs better, and would not mend them.

@@ -1,0 +1,55 @@
+# From four steps to stages that run side by side
+
+## The problem
+
+At 0.6.0 a cold `.ci/run` took 52 minutes on 32 cores, and the target is 25. Its [four steps](ci.md) waited for each other, because the disk had been seen to starve tests and `taskset` does not share a disk out.
+A review estimated 12 minutes for compiling, 12 for the Rust tests, 15 for the scripts and 12 for the timed scripts. In the last two steps the cores mostly idled, since a script uses about a fifth of one.
+
+## The limit
+
+| work | seconds of CPU | from |
+|---|---|---|
+| The programs; the tests on top of them; the last release | 2,446; 951; 2,073 | the first run below |
+| Windows; Clippy and WebAssembly | 390; about 3,000 | that run; 0.4.0's |
+| The simulator's tests of workers; its other tests | 2,900; perhaps 4,000 | one run by hand; a guess |
+| All tests on a real clock | about 10,000 | 0.4.0's, scaled |
+
+That is about 26,000 s, or 14 minutes of 32 cores. So the target can be met only if compiling and simulating fill the cores while the tests on a real clock wait.
+
+## The options
+
+| | |
+|---|---|
+| Keep the steps, with more jobs in each | By the review's own targets that gives 25 minutes, with nothing to spare |
+| Fixed sets of cores | A set idles while its stage waits, and the run cannot be given a share |
+| **Start each stage when what it needs is there, and rank stages by niceness** | Chosen. Timed tests have 0, other tests on a real clock 4, builds that others wait for 8 or 12, and the rest 19 |
+| Niceness alone for the simulations | On paper. Each of 32 tests starts up to 32 threads, and together those weigh more on a core than one node does. They run in the idle class |
+| Scripts' folders in `/dev/shm` | Some scripts mount their own over it. Each gets a tmpfs in a mount namespace, which also ends with it. The largest that was seen held 400 MB |
+| Every folder in memory | No test would meet a real `fsync`. The Rust tests, the audit and the scripts that `kinds.toml` lists stay on the disk |
+| The last release in this tree's target folder | It would share dependencies, but hold Cargo's lock and replace `target/debug/swarmpost` under running tests |
+
+A tmpfs gives files a birth time, which homes rely on to know that they were copied.
+
+Four smaller changes went with it. What each gains alone was not measured.
+
+- Only 0.6.0 is built, where five releases were.
+- `build` makes only the programs, so scripts start while the tests compile. It takes `--examples`, so that Cargo resolves the same features as for the tests.
+- CI builds no line tables. A panic still names its line, but a backtrace does not.
+- Every run of scripts saves their times. 162 scripts had none, and so started first whatever their length.
+
+## Runs
+
+| commit | machine | time | result |
+|---|---|---|---|
+| 2477ba32, cold | Shared with eight builds, which left it about 13 cores | Not a measure | Still running when this was written |
+
+## What to know
+
+- Linux shares the cores between sessions first, and niceness counts only within one. Start a run with `setsid` on a machine that has other work, or its builds starve.
+- The load average says little during a run, since it counts the simulations' idle threads.
+- A network has about 200 threads, and many systems allow 32,768 in all. A run was seen with 11,000.
+
+## The quick check
+
+`.ci/quick` had skipped the simulator, where groups and links are tested, and the crates that depend on a changed one. It now runs both. A table in it names the suites for each crate, and nextest's profile `quick` leaves out the longest tests: 225 of the workers' 275 are left.
+Following Cargo's graph would be simpler, but every crate leads to the simulator, so every change would run all of it. Its five minutes are an estimate, and have not been timed on a quiet machine.
