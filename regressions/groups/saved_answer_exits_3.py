@@ -9,8 +9,7 @@ from office import office
 
 up()
 (registrar, lead), ann, boss = office("E1,Lead,Goma,\n"), Worker(), Worker()
-group("convoy", lead, [ann])
-ann("contact", "add", "lead", lead.address).must()
+group("convoy", lead, [ann], admin_as="lead")
 ann.shown = []
 group("home", boss, [ann])
 lead("roll-call", "start", "convoy", "Are you safe?", "--wait").must()
