@@ -92,6 +92,8 @@ class Group:
     may_post: bool
     member_count: int
     changes_waiting: int
+    leave_waits: bool
+    """Whether a leave is still on this device, so that `state` is not yet in force."""
     questions: list[str]
     waiting: str | None
     """Why posts cannot go for now."""

@@ -165,6 +165,9 @@ pub fn title(conversation: &Conversation) -> &str {
 
 pub fn marks(conversation: &Conversation) -> &'static str {
     match conversation.group.as_ref().map(|group| group.state) {
+        _ if conversation.group.as_ref().is_some_and(|group| group.leave_waits) => {
+            " (your leave is not yet in force)"
+        }
         Some(Membership::Left) => " (you left)",
         Some(Membership::Removed) => " (you were removed)",
         Some(Membership::Closed) => " (closed)",
