@@ -1,6 +1,6 @@
 //! Posting is not administering, and a registrar's groups stay the registrar's.
 
-use swarmpost_client::social::testing::{close_unchecked, demote_unchecked, promote_unchecked};
+use swarmpost_client::social::testing::{close_unchecked, demote_unchecked, post_keys, promote_unchecked};
 use swarmpost_client::social::{ColleagueState, GroupEventKind};
 
 use super::*;
@@ -62,6 +62,9 @@ fn a_poster_announces_and_changes_nothing_until_that_is_ended() {
     assert!(post(&mut org, bosco).is_err());
 
     org.order(|tx| tx.remove_posters(&key, &[her]));
+    // The posting key follows from the group's, so an altered program gains nothing by keeping it.
+    let [hers, new] = [amina, org.registrar].map(|one| org.world.look(one, |tx| post_keys(tx, &key)).pop());
+    assert_ne!(hers, new);
     // Her device has not heard, so it is the swarm that refuses.
     let row = post(&mut org, amina).unwrap();
     org.flush(amina);
