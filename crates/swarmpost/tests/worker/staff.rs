@@ -377,7 +377,7 @@ fn a_deputy_posts_and_calls_a_roll_and_cannot_take_the_group() {
         zoe.ok(&["fetch"]).contains("Evacuate") && zoe.ok(&["roll-call", "list"]).contains("Are you safe?")
     );
 
-    amina.fails(&["group", "admin", "remove", "all-staff", &registrar.address], 2, "admins");
+    amina.fails(&["group", "admin", "remove", "all-staff", &registrar.address], 2, "admin can do that");
     registrar.fails(&["group", "leave", "Water", "--close"], 2, "stays with the registrar");
     registrar.ok(&["group", "poster", "remove", "all-staff", "E1", "--wait"]);
     amina.fails(&["send", "all-staff", "once more", "--wait"], 3, "posters");
