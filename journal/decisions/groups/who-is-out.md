@@ -69,7 +69,8 @@ For staff it asks for the book and for the record of `all-staff`. That record ch
 - A post's request has 2 more bytes, and 4 for each book.
 - After an admin leaves a group of over 200, posts wait for another admin, as they do after a member's leave.
 
-It removed book notes, the writing of posted notes and of records' lists of books, and the notice by which a member asked outside admins to read their lock. That is about 230 lines. The readers of all of those stay.
+It removed book notes, the writing of posted notes and of records' lists of books, and the notice by which a member asked outside admins to read their lock. Those files lost about 180 lines, and the readers of all of those stay.
+The plan had been to delete most of `other_books.rs`, but it grew: testing a large group against a long shelf is slow, so the result is kept. With posters and the staff list, the commit removed 960 lines of product code and its unit tests, and added 2,220.
 
 The simulator's `staff::who_is_out` tries both sizes, both kinds of group, a colleague and an outsider as author, urgent and plain posts, three orders of joining and enrolling, and a leave by a member or an admin.
-With no book in the map, the revoked held the key in both sizes, and a poster with an old map reached them.
+With no book in the map, the revoked held the key in both sizes, and a poster with an old map reached them. That poster also did so without the swarm's check of books. With leavers not counted as holding the key, both tests of leavers failed.

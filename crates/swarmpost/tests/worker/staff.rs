@@ -380,7 +380,7 @@ fn a_deputy_posts_and_calls_a_roll_and_cannot_take_the_group() {
     amina.fails(&["group", "admin", "remove", "all-staff", &registrar.address], 2, "admin can do that");
     registrar.fails(&["group", "leave", "Water", "--close"], 2, "stays with the registrar");
     registrar.ok(&["group", "poster", "remove", "all-staff", "E1", "--wait"]);
-    amina.fails(&["send", "all-staff", "once more", "--wait"], 3, "posters");
+    amina.fails(&["send", "all-staff", "once more", "--wait", "--timeout", "15s"], 3, "posters");
 }
 
 #[test]
