@@ -63,5 +63,5 @@ class RollCalls:
 
     def _calls(self, command: str, number: int | None, *words: str, **given: object) -> list[RollCall]:
         which = [] if number is None else [str(number)]
-        outcome = self._program.run("roll-call", command, *which, *options(**given), "--", *words)
+        outcome = self._program.run("roll-call", command, *options(**given), "--", *which, *words)
         return [typed(RollCall, line) for line in outcome.of("roll_call")]

@@ -73,7 +73,8 @@ class Wheel(unittest.TestCase):
         number = calls.start("team", "North").number
         mail(self.bob, 1)
         self.bob.roll_calls.answer(needs_help=True, note="-2 hurt", position=(-1, 29))
-        self.assertEqual([calls.correct("7").text, calls.correct("--south", number=number).text], ["7", "--south"])
+        self.assertEqual([calls.correct("7", number=number).text, calls.correct("--south").text], ["7", "--south"])
+        self.assertRaises(BadInput, calls.correct, "1")
         self.assertEqual([message.superseded for message in mail(self.bob, 3)], [True, True, False])
         [call] = self.bob.roll_calls.all()
         self.assertTrue(call.open and call.answer and call.answer.outdated)

@@ -52,11 +52,11 @@ pub enum SafetyCommand {
         delivery: Delivery,
     },
     /// Give the order new words, which go on top for every member, even those who have answered
-    #[command(allow_missing_positional = true)]
+    #[command(override_usage = "swarmpost roll-call correct [OPTIONS] [NUMBER] <ORDER>")]
     Correct {
-        /// The roll call [default: your latest]
-        number: Option<u32>,
-        order: String,
+        /// The roll call's number [default: your latest], and then the new words in quotes
+        #[arg(required = true, value_name = "ORDER")]
+        words: Vec<String>,
         #[command(flatten)]
         delivery: Delivery,
     },
@@ -113,11 +113,18 @@ pub async fn run(session: &Session, command: SafetyCommand) -> anyhow::Result<()
             client.call(ask::RemindSilent { number }).map_err(doubt_queueing)?;
             send_order(client, output, number, delivery).await
         }
-        SafetyCommand::Remind { number, text: Some(order), delivery }
-        | SafetyCommand::Correct { number, order, delivery } => {
-            let number = own(client, number)?;
-            client.call(ask::CorrectSafetyCall { number, order }).map_err(doubt_queueing)?;
-            send_order(client, output, number, delivery).await
+        SafetyCommand::Remind { number, text: Some(order), delivery } => {
+            correct(client, output, number, &order, delivery).await
+        }
+        SafetyCommand::Correct { words, delivery } => {
+            match (words[0].parse().ok(), &words[..]) {
+                // A number alone is a slip, and must not become everybody's order.
+                (number @ None, [order]) | (number @ Some(_), [_, order]) => {
+                    correct(client, output, number, order, delivery).await
+                }
+                _ => Err(Exit::BadInput
+                    .because("give the new words in quotes, after the roll call's number if any")),
+            }
         }
         SafetyCommand::Close { number, delivery } => {
             let number = own(client, number)?;
@@ -172,6 +179,18 @@ fn own(client: &Handle, number: Option<u32>) -> anyhow::Result<u32> {
     let own = client.call(ask::ListSafetyCalls {})?.into_iter().filter(|call| call.yours);
     let latest = own.min_by_key(SafetyCall::is_cancelled).map(|call| call.number);
     number.or(latest).ok_or_else(|| Exit::BadInput.because("you have made no roll call"))
+}
+
+async fn correct(
+    client: &Handle,
+    output: Output,
+    number: Option<u32>,
+    order: &str,
+    delivery: Delivery,
+) -> anyhow::Result<()> {
+    let number = own(client, number)?;
+    client.call(ask::CorrectSafetyCall { number, order: order.to_owned() }).map_err(doubt_queueing)?;
+    send_order(client, output, number, delivery).await
 }
 
 async fn send_order(client: &Handle, output: Output, number: u32, delivery: Delivery) -> anyhow::Result<()> {

@@ -251,3 +251,26 @@ fn a_loss_brings_no_order_back_without_the_words_that_replaced_it() {
         assert_eq!(org.on_top(amina), Vec::from_iter((case < 2).then_some("south")), "case {case}");
     }
 }
+
+#[test]
+fn a_correction_that_is_saved_after_its_callers_demotion_does_not_count() {
+    for leaves in [false, true] {
+        let (mut org, [amina, deputy]) = Org::of(145, 1);
+        let (team, theirs) = (org.key(deputy, TEAM), org.world.address(deputy));
+        org.order(|tx| tx.add_admins(&team, &[theirs]));
+        org.visit(deputy);
+        org.world.command(deputy, |tx| tx.safety_calls().start(&team, FIRST)).unwrap();
+        [deputy, amina].into_iter().for_each(|worker| org.visit(worker));
+        org.order(|tx| tx.remove_posters(&team, &[theirs]));
+        org.world.command(deputy, |tx| tx.safety_calls().correct(1, "south")).unwrap();
+        org.visit(deputy);
+        if leaves {
+            org.world.command(deputy, |tx| tx.leave_group(&team)).unwrap();
+            org.visit(deputy);
+            org.settle(&[]);
+        }
+        (0..2).for_each(|_| org.visit(amina));
+        assert!(org.line(amina, team, "Roll call, corrected: south").is_some());
+        assert_eq!(org.on_top(amina), [FIRST], "leaves: {leaves}");
+    }
+}

@@ -76,7 +76,17 @@ impl Groups<'_> {
             && !theirs.iter().any(|kind| matches!(kind, EventKind::Removed | EventKind::Left)))
     }
 
-    /// The same, but they may also have left.
+    /// Whether somebody had lost the right to speak for the group when post `number` was stored.
+    pub(crate) fn was_demoted_before(self, key: &PublicKey, person: &Address, number: u64) -> Result<bool> {
+        let Some((record, kept)) = self.record_at(key, number)?.zip(self.get(key)?) else { return Ok(false) };
+        let Some(group) = kept.tracker.group(&self.archive(key)?, &self.0.keys()?) else { return Ok(false) };
+        let earlier =
+            group.steps().into_iter().filter(|step| step.number <= record).flat_map(|step| step.events);
+        let last = earlier.filter(|event| event.people.contains(person)).map(|event| event.kind).next_back();
+        Ok(matches!(last, Some(EventKind::Demoted | EventKind::PosterRemoved)))
+    }
+
+    /// As [`Groups::was_demoted_after`], but they may also have left.
     pub(crate) fn stepped_down_after(self, key: &PublicKey, person: &Address, number: u64) -> Result<bool> {
         let Some((record, kept)) = self.record_at(key, number)?.zip(self.get(key)?) else { return Ok(false) };
         let Some(group) = kept.tracker.group(&self.archive(key)?, &self.0.keys()?) else { return Ok(false) };

@@ -228,9 +228,7 @@ impl SafetyCalls<'_> {
         let (tx, Some(Label { id, version, .. })) = (self.0, Label::of(record)) else { return Ok(()) };
         let key @ (caller, _) = (Address(record.from), id);
         let (known, is_own) = (self.get(key)?, caller == tx.identity().address());
-        // Whatever has become of a caller, their earlier words must not outlast their later ones.
-        let is_sequel = known.as_ref().is_some_and(|call| call.group == *group);
-        if tx.group(group)?.is_none() || !is_sequel && !self.could_call(group, &caller, number)? {
+        if tx.group(group)?.is_none() || !self.could_call(group, &caller, number)? {
             return Ok(());
         }
         let is_strangers = self.is_strangers(group, &caller)?;
@@ -254,19 +252,20 @@ impl SafetyCalls<'_> {
         }
     }
 
-    /// Whether somebody's post with this `number` may start a call.
+    /// Whether somebody's post with this `number` counts in a call.
     fn could_call(self, group: &PublicKey, caller: &Address, number: Option<u64>) -> Result<bool> {
         let (tx, groups) = (self.0, self.0.groups());
         if tx.speaks_for(group, caller)? {
             return Ok(true);
         }
         let Some(number) = number else { return Ok(false) };
-        // No post is shown that was stored after its author had gone. This one may replace an order that is on top.
+        // No post is shown that was stored after its author had gone. Their earlier words must not outlast this one.
         let has_gone = || {
             Ok::<_, Error>(
                 CALLS.all(tx)?.iter().any(|call| (call.group, call.caller) == (*group, *caller))
                     && groups.departed(group)?.contains(caller)
-                    && !tx.members(group, GROUP_MEMBERS_MAX)?.contains(caller),
+                    && !tx.members(group, GROUP_MEMBERS_MAX)?.contains(caller)
+                    && !groups.was_demoted_before(group, caller, number)?,
             )
         };
         Ok(groups.was_demoted_after(group, caller, number)? || has_gone()?)
