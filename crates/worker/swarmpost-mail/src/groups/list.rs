@@ -154,7 +154,8 @@ impl Groups<'_> {
     pub(super) fn list_task(self) -> Result<Option<Task>> {
         let state = self.list_state()?;
         let is_time = state.renewed_at.is_some_and(|then| is_time_to_repeat(then, self.0.wall()));
-        if !is_time && !state.has_news && !state.is_in_doubt() && !self.is_list_owed()? {
+        let must_read = state.is_in_doubt() || !self.0.are_names_settled()?;
+        if !is_time && !state.has_news && !must_read && !self.is_list_owed()? {
             return Ok(None);
         }
         if self.0.locks().holds_up_list()? {
@@ -163,7 +164,7 @@ impl Groups<'_> {
         let (list, held) = (self.list()?, self.list_record()?);
         let task = |list: &AccountRecord, op: Op| self.ask_of_list(list, op).map(Some);
         match state.search {
-            _ if state.is_in_doubt() => return task(&list, get(held.id())),
+            _ if must_read => return task(&list, get(held.id())),
             Search::Spare => {
                 return task(&AccountRecord::spare_of(self.0.identity()), get(Default::default()));
             }

@@ -38,8 +38,7 @@ impl Tx<'_> {
         if !self.are_names_settled()? || !has_names && CHECKS.count(self)? == 0 {
             return Ok(());
         }
-        self.set_setting(UNSETTLED, &self.db.messages().next_row()?)?;
-        self.groups().read_list_again()
+        self.set_setting(UNSETTLED, &self.db.messages().next_row()?)
     }
 
     /// Whether mail and changes to groups need not wait for that read.
