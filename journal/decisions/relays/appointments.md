@@ -40,6 +40,9 @@ The median waker's first message is 1.7 s later, since everybody used to get a l
 
 The third run of `storm-deep` is much worse than the first, and was not traced. Those guards serve about 11 wakers a second, so the 48 who walk in at once are over four seconds of work, and the least rate is half of all that they can do.
 
+A crowd by TCP was run three times, with no control: 800 wakers whose UDP is blocked, and guards on 0.18 of a core. The catch-up took 5.9 to 6.2 s at the median and 10.7 to 12.5 s at p99. Under 1.8% of fetches failed, and no follower waited over 0.4 s.
+Those wakers' sends took 6.9 to 8.8 s at p99, which was not traced. Each of their two links first has to find that UDP is blocked.
+
 ## A time to return, or a call
 
 The plan was a ticket with a time sealed in it, so that the guard keeps nothing. But a crowd arrives within a second, before the guard knows its rate, and so every time would be handed out at the first guess.

@@ -10,7 +10,7 @@ It passed runs in which followers waited half a minute, since it tested the five
 | `read_guard_cpu`, `relay_cores` | One thread stops the read guards whenever they have used their share. `surge` uses the same code |
 | Packets for each spell | Counted in the emulated link, so that they are the same for any release |
 | `changed` for a group | Each member then finds a new record and key, as staff do after days away. No storm has been timed with it |
-| `share_on_same_links` in `surge` | The old yardstick was the rate on a few busy links, which no guard reaches on many. It has not been measured at full size |
+| `share_on_same_links` in `surge` | The old yardstick was the rate on a few busy links, which no guard reaches on many. At three times their rate, send guards keep 0.33 to 0.48 by the old and 0.56 to 0.70 by the new, in three runs. So the yardstick explains only part of the miss, and appointments do not touch send guards |
 
 A first storm of 400 wakers on 0.08 of a core failed 22% of its fetches, and yet no follower waited over 2.7 s. The promise broke only with twice the crowd on less CPU.
 
