@@ -22,6 +22,7 @@ A lasting secret in the posters' leaves would cost nothing for each change, but 
 A poster's place is a third right in the [merge](group-merge.md), beside membership and office. The first version of that left every poster out who was no admin: the merge took "lacks the last right" to mean "is no member".
 
 A poster must test revoked addresses against the members, so a private announcement group gets a [roll](authors.md) with its first poster. `all-staff` does not: that would be 600 kB for each of 60,000 readers, and its registrar removes the revoked itself.
+That first left a deputy's posts reaching a guest whom another organisation had revoked, and was written down as a limit. A second reader (a model) refused that. So the registrar adds a roll, in the next record, once the group has both a poster and a guest.
 
 ## A team's list
 A poster in a team must see who is on its list and not in its group. Only the registrar knew that.

@@ -181,7 +181,7 @@ impl Group {
                 && carrying.is_none_or(|carrying| carrying == turn && turn != Turn::Last);
             let Some(work) = work.as_mut().filter(|_| has_room) else { break };
             match work.grant(wish) {
-                Ok(()) if work.events.is_empty() && *wish != Wish::Renew => {
+                Ok(()) if work.events.is_empty() && !matches!(wish, Wish::Renew | Wish::KeepRoll) => {
                     changed.settled.push((*id, Ok(())))
                 }
                 outcome => {
@@ -360,6 +360,10 @@ impl Work {
                 return Ok(());
             }
             Wish::Rename(name) => return self.rename(name),
+            Wish::KeepRoll => {
+                self.terms.has_roll = true;
+                return Ok(());
+            }
             Wish::Reopen if self.state.closed => {
                 // Any of them may have been revoked since.
                 let others = Vec::from_iter(self.leaves.keys().copied().filter(|one| *one != self.me));
@@ -486,7 +490,7 @@ impl Work {
 
     fn add_poster(&mut self, address: Address) {
         self.terms.posters.push(Admin { address, since: self.number });
-        // A registrar puts the revoked out itself, so its posters need not test for them.
+        // A registrar puts its own revoked staff out, so it asks for a roll only if there are guests.
         self.terms.has_roll |= self.state.announce && self.registrar.is_none();
     }
 

@@ -42,6 +42,8 @@ pub enum Wish {
     SetTimer(Timer),
     /// Opens a registrar's group that an earlier release let it close, with nobody else in it.
     Reopen,
+    /// Has an announcement group [keep a roll](crate::Terms::has_roll) from now on.
+    KeepRoll,
 }
 
 impl Wish {
@@ -55,7 +57,7 @@ impl Wish {
             | Self::AddPosters(people)
             | Self::RemovePosters(people) => people,
             Self::Release(person, _) | Self::Close(person, _) => std::slice::from_ref(person),
-            Self::Rename(_) | Self::Renew | Self::SetTimer(_) | Self::Reopen => &[],
+            Self::Rename(_) | Self::Renew | Self::SetTimer(_) | Self::Reopen | Self::KeepRoll => &[],
         }
     }
 

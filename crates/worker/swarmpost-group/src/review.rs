@@ -158,7 +158,8 @@ impl<'a> Review<'a> {
             | Wish::Close(..)
             | Wish::Renew
             | Wish::SetTimer(_)
-            | Wish::Reopen => return None,
+            | Wish::Reopen
+            | Wish::KeepRoll => return None,
         }
         held.strike(intent.wish.people());
         self.what_is_left(Question { wish: held, made_at, cause: Cause::Overtaken })
@@ -178,7 +179,7 @@ impl<'a> Review<'a> {
             Wish::RemovePosters(people) => people.retain(|person| self.group.terms.has_poster(person)),
             Wish::SetTimer(timer) => return (Some(*timer) > self.group.terms.timer).then_some(question),
             Wish::Rename(name) => return (*name != self.group.state.name).then_some(question),
-            Wish::Release(..) | Wish::Close(..) | Wish::Renew | Wish::Reopen => {}
+            Wish::Release(..) | Wish::Close(..) | Wish::Renew | Wish::Reopen | Wish::KeepRoll => {}
         }
         (!question.wish.people().is_empty()).then_some(question)
     }

@@ -29,7 +29,7 @@ pub struct Terms {
     /// The last that an admin has set.
     pub timer: Option<Timer>,
     /// Whether it keeps a roll though it is for announcements, so that its posters can tell who is in it.
-    pub(crate) has_roll: bool,
+    pub has_roll: bool,
     /// Those that a record of 0.6.0 named. They are kept, since the map names none until its registrar has upgraded.
     pub books: Books,
 }

@@ -139,7 +139,7 @@ fn a_leaver_opens_nothing_in_a_large_group() {
 }
 
 #[test]
-fn a_registrar_puts_a_guest_out_of_a_large_all_staff_whom_another_organisation_has_revoked() {
+fn no_post_to_a_large_all_staff_reaches_a_guest_whom_another_organisation_has_revoked() {
     let (mut org, [amina]) = Org::of(422, 1);
     let (own, key) = (org.registrar, org.key(amina, "all-staff"));
     let guest = device(&mut org.world);
@@ -148,11 +148,17 @@ fn a_registrar_puts_a_guest_out_of_a_large_all_staff_whom_another_organisation_h
     let crowd = (0..200).map(|seed| Identity::from_seed([seed; 32]).address());
     let people = Vec::from_iter(crowd.chain([org.world.address(guest)]));
     org.world.command(own, |tx| tx.add_members(&key, &people)).unwrap();
+    let her = org.world.address(amina);
+    org.world.command(own, |tx| tx.add_posters(&key, &[her])).unwrap();
     assert_eq!(org.post(own, key, "hello"), State::Saved);
+    org.try_sync(amina);
     assert!(org.reads(guest, key, "hello"));
     org.order(|tx| tx.revoke_staff("1"));
+    org.post(amina, key, "from the deputy");
+    assert!(!org.reads(guest, key, "from the deputy"), "the revoked guest reads");
     assert_eq!(org.post(own, key, "secret"), State::Saved);
     assert!(org.reads(amina, key, "secret") && !org.reads(guest, key, "secret"));
+    assert!(org.reads(own, key, "from the deputy") && !org.reads(guest, key, "from the deputy"));
 }
 
 #[test]

@@ -75,8 +75,8 @@ impl Groups<'_> {
         let Some(own) = staff.open_book()? else { return Ok(books) };
         books.remove(&own);
         // An address has one organisation for good.
-        let mut has_guest =
-            view.state.listed.is_empty() && (!staff.is_all_staff(&kept.key())? || staff.has_guests()?);
+        let mut has_guest = view.state.listed.is_empty()
+            && (!staff.is_all_staff(&kept.key())? || kept.tracker.terms.has_roll || staff.has_guests()?);
         for member in view.state.listed.iter().filter(|one| **one != self.0.identity().address()) {
             has_guest = has_guest || !books.is_empty() && !staff.vouches_for(member)?;
         }

@@ -108,6 +108,7 @@ impl Tx<'_> {
             Wish::Demote(_) => format!("making {names} an ordinary member"),
             Wish::AddPosters(_) => format!("making {names} a poster"),
             Wish::RemovePosters(_) => format!("stopping {names} being a poster"),
+            Wish::KeepRoll => "letting its posters check its guests".to_owned(),
             Wish::Reopen => "opening it again".to_owned(),
             Wish::SetTimer(_) => "changing the timer".to_owned(),
             Wish::Rename(name) => format!("renaming it to {name}"),

@@ -88,7 +88,7 @@ impl Tx<'_> {
         }
         for (group, _) in self.db.conversations().list::<About>(Among::Groups)? {
             let is_held = |wish: &Wish| match wish {
-                Wish::Release(..) | Wish::Close(..) | Wish::Renew | Wish::Reopen => false,
+                Wish::Release(..) | Wish::Close(..) | Wish::Renew | Wish::Reopen | Wish::KeepRoll => false,
                 _ => group == *former || wish.people().contains(&Address(*former)),
             };
             self.groups()

@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 
 use swarmpost_base::PublicKey;
 use swarmpost_envelope::Address;
+use swarmpost_group::{Terms, Wish};
 use swarmpost_store::Setting;
 
 use super::teams::{UNSETTLED, all_staff};
@@ -69,8 +70,16 @@ impl Staff<'_> {
             let active =
                 BTreeSet::from_iter(PEOPLE.all(tx)?.into_iter().filter_map(|person| person.entry.active()));
             let members = tx.members_to_be(&list)?;
-            // One of the others is the registrar.
-            tx.set_setting(HAS_GUESTS, &(members.difference(&active).count() > 1))?;
+            let mut has_guests = false;
+            for member in members.difference(&active).filter(|one| **one != tx.identity().address()) {
+                has_guests |= self.person_at(member)?.is_none();
+            }
+            tx.set_setting(HAS_GUESTS, &has_guests)?;
+            // Only by a roll can a poster find a guest whom another organisation has revoked.
+            let lacks_roll = |terms: Terms| !terms.has_roll && !terms.posters.is_empty();
+            if has_guests && tx.groups().get(&list)?.is_some_and(|kept| lacks_roll(kept.tracker.terms)) {
+                tx.groups().want(&list, Wish::KeepRoll)?;
+            }
             let strays = &active - &members;
             strays.iter().try_for_each(|stray| tx.locks().look(*stray))?;
             tx.set_setting(STRAYS, &strays)?;
