@@ -140,7 +140,10 @@ fn w10_a_paused_guard_is_left_within_a_minute_when_idle() {
     let paused = guard(&world, alice, Duty::Read);
     world.set_paused(paused, true);
     let id = text(&mut world, bob, alice);
-    wait(&mut world, "the message", MINUTE, |world| delivered(world, alice) == [id]);
+    // A reply can pass the guard's welcome, and a link is reported only after that.
+    wait(&mut world, "the message and the link", MINUTE, |world| {
+        delivered(world, alice) == [id] && world.engine(alice).link_for(Duty::Read).is_some()
+    });
     assert_ne!(guard(&world, alice, Duty::Read), paused);
 }
 
