@@ -27,3 +27,4 @@
 - [Other places with the mistakes of the web app, files and Python](other-places-links.md)
 - [The operator's tools: other places with the same mistakes](other-places-operator.md)
 - [Other places with the mistakes of N1801 to N1807](other-places-swarms.md)
+- [Checking the mechanisms of 0.7.0 in pairs](mechanisms-of-0.7.0.md)
