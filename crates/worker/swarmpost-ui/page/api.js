@@ -146,13 +146,13 @@ import { shell } from "./shell.js";
  * @property {boolean} urgent
  * @property {number} [replaces] The unqueued message that it was edited from.
  * @property {string} [draft] The text of the stored draft that ends with it.
- * @property {boolean} [forDraft] Whether its file is only to be kept with the conversation's draft.
  *
  * @typedef {object} Shell The way to the core.
  * @property {(change?: number) => Promise<State | null>} nextState Waits until something has changed since `change`.
  *   While other tabs are waiting, it may give nothing at once.
  * @property {(name: string, fields: object) => Promise<any>} call
  * @property {(key: string, message: Written) => Promise<void>} post Once it has answered, the message is stored.
+ * @property {(key: string, file: Written["file"]) => Promise<void>} keepDraftFile
  * @property {(row: number) => Promise<ArrayBuffer>} fileOf
  * @property {(row: number) => Promise<ArrayBuffer>} sketchOf
  * @property {(id: number) => Promise<ArrayBuffer>} unqueuedFile
@@ -268,10 +268,23 @@ export async function previewOf(row) {
  * @param {Omit<Written, "text" | "file">} how
  */
 export async function post(key, text, file, how) {
+  await shell.post(key, { text, file: await read(file), ...how });
+}
+
+/**
+ * @param {string} key
+ * @param {File | undefined} file None removes the one that the conversation's draft has.
+ */
+export async function keepDraftFile(key, file) {
+  await shell.keepDraftFile(key, await read(file));
+}
+
+/** @param {File | undefined} file */
+async function read(file) {
   const data = await file?.arrayBuffer().catch(() => {
     throw new Error("That file has been changed or moved since you attached it. Attach it again.");
   });
-  await shell.post(key, { text, file: file && data && { name: file.name, data }, ...how });
+  return file && data && { name: file.name, data };
 }
 
 const LIST_MILLISECONDS = 4000;

@@ -1,6 +1,6 @@
 // A draft as the store keeps it: a note with its text, a note with all else, and its file.
 
-import { call, keyBytes, post, unqueuedFile } from "./api.js";
+import { call, keepDraftFile, keyBytes, post, unqueuedFile } from "./api.js";
 import { attempt } from "./dom.js";
 import { inTurn, noteForgotten, noteNames, noteOf, setNote, storedNote } from "./notes.js";
 
@@ -65,10 +65,8 @@ export function keep(key, draft, address) {
 function keepFile(key, file) {
   if (file) files.set(key, { file, mark: crypto.randomUUID() });
   else files.delete(key);
-  const store = (/** @type {File | undefined} */ file) =>
-    post(key, "", file, { asPhoto: false, urgent: false, forDraft: true });
   // If this one does not fit, an earlier one must not pass for it. `recall` then says that it is missing.
-  inTurn(() => store(file).catch(() => store(undefined))).catch(() => {});
+  inTurn(() => keepDraftFile(key, file).catch(() => keepDraftFile(key, undefined))).catch(() => {});
 }
 
 /**

@@ -25,6 +25,25 @@ async function reach(url, options) {
   return response;
 }
 
+/**
+ * @param {string} path
+ * @param {import("./api.js").Written} message
+ */
+async function postForm(path, { text, file, asPhoto, urgent, replaces, draft }) {
+  const body = new FormData();
+  // As blobs, because a form rewrites the line breaks in its strings, and the quotes in its files' names.
+  body.set("text", new Blob([text]));
+  if (file) {
+    body.set("file", new Blob([file.data]));
+    body.set("file_name", new Blob([file.name]));
+  }
+  if (asPhoto) body.set("photo", "");
+  if (draft !== undefined) body.set("draft", new Blob([draft]));
+  if (urgent) body.set("urgent", "");
+  if (replaces) body.set("replaces", String(replaces));
+  await request(path, { method: "POST", body });
+}
+
 /** @type {import("./api.js").Shell} */
 export const shell = {
   nextState: async (change) => (await request(change === undefined ? "state" : `state?after=${change}`)).json(),
@@ -47,19 +66,10 @@ export const shell = {
     return (await request("call", { method: "POST", headers, body })).json();
   },
 
-  async post(key, { text, file, asPhoto, urgent, replaces, draft, forDraft }) {
-    const body = new FormData();
-    // As blobs, because a form rewrites the line breaks in its strings, and the quotes in its files' names.
-    body.set("text", new Blob([text]));
-    if (file) {
-      body.set("file", new Blob([file.data]));
-      body.set("file_name", new Blob([file.name]));
-    }
-    if (asPhoto) body.set("photo", "");
-    if (draft !== undefined) body.set("draft", new Blob([draft]));
-    if (urgent) body.set("urgent", "");
-    if (replaces) body.set("replaces", String(replaces));
-    await request(`${forDraft ? "drafts" : "conversations"}/${key}`, { method: "POST", body }).catch((error) => {
+  keepDraftFile: (key, file) => postForm(`drafts/${key}`, { text: "", file, asPhoto: false, urgent: false }),
+
+  async post(key, message) {
+    await postForm(`conversations/${key}`, message).catch((error) => {
       // With no answer, the program may have stored it just before it ended.
       throw error.cause
         ? error

@@ -19,6 +19,9 @@ async function call(name, fields) {
   return owner.call("call", { name, with: fields, key: [...crypto.getRandomValues(new Uint8Array(16))] });
 }
 
+/** @param {import("../api.js").Written["file"]} file */
+const fileFields = (file) => ({ file_name: file?.name, data: new Uint8Array(file?.data ?? new ArrayBuffer(0)) });
+
 /** @type {import("../api.js").Shell} */
 export const shell = {
   call,
@@ -27,10 +30,11 @@ export const shell = {
   sketchOf: (row) => owner.call("sketchOf", row),
   unqueuedFile: async (id) => (await call("GetUnqueued", { id })).data.buffer,
   erase: (row) => call("DeleteEvenUnsent", { row }).then(() => []),
+  keepDraftFile: (key, file) =>
+    call("KeepDraftFile", { conversation: keyBytes(key), message: { text: "", ...fileFields(file) } }),
 
-  post(key, { text, file, asPhoto, urgent, replaces, draft, forDraft }) {
-    const message = { text, urgent, file_name: file?.name, data: new Uint8Array(file?.data ?? new ArrayBuffer(0)) };
-    if (forDraft) return call("KeepDraftFile", { conversation: keyBytes(key), message });
+  post(key, { text, file, asPhoto, urgent, replaces, draft }) {
+    const message = { text, urgent, ...fileFields(file) };
     return call("Accept", {
       to: { Key: keyBytes(key) },
       message,
