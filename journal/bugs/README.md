@@ -790,6 +790,38 @@ The older bugs above are not counted. Fixes caused 79 of the new ones: N2061, N2
 - [N4041: the scripts' skipped days aged no mail](N4041-skipped-days-age-no-mail.md)
 - [N4200: where UDP is policed, a worker now and then stayed with QUIC for a minute longer](N4200-unconfirmed-win-of-tcp.md)
 
+## Bugs of 0.6.0, and of the work since
+
+- [N4008: a queued revocation was listed as "revoked"](N4008-queued-revocation-listed-as-done.md)
+- [N4009: a deputy could take all-staff from the registrar](N4009-deputy-takes-all-staff.md)
+- [N4012: with its swarm and every device lost, a saved post never arrived](N4012-restored-group-loses-saved-post.md)
+- [N4015: a draft was stored in pieces](N4015-drafts-in-pieces.md)
+- [N4016, and N4008's devices: a link and a sign-out were shown as done too soon](N4016-devices-shown-as-done.md)
+- [N4017: the staff list showed a team that the person had left, and closing a team broke it](N4017-teams-differ-from-the-list.md)
+- [N4019: an admin who had overruled a sign-out was told "you were removed"](N4019-sign-out-shown-as-removal.md)
+- [In a storm, saved texts took up to 40 s to reach connected followers](N4021-a-storm-makes-followers-late.md)
+- [N4030: ten members' scrubs filled a shared disk](N4030-scrubs-fill-a-shared-disk.md)
+- [N4034: after a loss, dropped mail that went again filled the quota](N4034-dropped-mail-fills-quota.md)
+- [N4100: after `new-history`, a swarm with three full disks can answer no reads](N4100-full-disks-after-a-new-history.md)
+- [N4120 to N4122: three leads about losses](N4120-leads-about-losses.md)
+- [N4123: a shard that went on from an old copy served mail that had expired](N4123-old-survivor-serves-expired-mail.md)
+- [N4140: an admin who left drew the next key](N4140-leaving-admin-draws-the-key.md)
+- [N4141: posts went on though a full record could take no leave](N4141-full-record-hides-a-leave.md)
+- [N4142: a post that was moved before the list had come lost its timer](N4142-moved-post-loses-its-timer.md)
+- [N4180: a letter that was deleted before a backup counted as missing](N4180-deleted-letter-counts-as-missing.md)
+- [N4201 and N4202: with one middle dead, a text took two onions](N4201-lone-text-takes-two-onions.md)
+- [N4203: during a slow upload, a sound guard was now and then given up](N4203-probes-wait-for-the-pace.md)
+- [N4204: after all relays had hung, a new follower could wait 8 s](N4204-false-round-trip-after-a-hang.md)
+- [After many restarts of its guards, a follower of 20 groups can miss its five seconds](N4220-follower-of-groups-late-after-restarts.md)
+- [N4260: a correction was ignored once its caller had gone](N4260-departed-callers-correction-is-ignored.md)
+- [N4261: a book that had been lost counted as one that had revoked nobody](N4261-lost-book-revokes-nobody.md)
+- [N4262: a file that was written with no timer got a later one, and was deleted](N4262-untimed-file-gets-a-later-timer.md)
+- [N4263: a member's post missed the group's new timer](N4263-members-post-misses-the-groups-timer.md)
+- [N4264: a loss brought a superseded order back alone](N4264-loss-brings-back-a-superseded-order.md)
+- [N4265: the first sync after an upgrade and a loss never ended](N4265-first-sync-after-upgrade-and-loss-hangs.md)
+- [N4266: `group list` showed a queued leave as "you left"](N4266-queued-leave-listed-as-done.md)
+- [N4268: a deputy's timer from 0.6.0 is shown as in force, and is not](N4268-deputys-timer-waits-after-the-upgrade.md)
+
 ## Without a number
 
 - [A catch-up said that no message was left](slices-hid-what-was-left.md)
