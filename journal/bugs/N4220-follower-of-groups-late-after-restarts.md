@@ -1,10 +1,14 @@
-# After many restarts of its guards, a follower of 20 groups can miss its five seconds
+# After several restarts of its guards, a follower's groups missed their five seconds
 
-Status: open
+Status: fixed
 
-**Found** when other changes moved the simulator's draws. `a_follower_of_many_groups_hears_within_five_seconds_of_the_last_restart_of_its_guards` then failed on one of its twelve seeds. With `SWARMPOST_SEED_SHIFT` at 100, 200 or 300 it passes.
+**Found** when other changes moved the simulator's draws, and one seed of an old test failed.
 
-**Cause.** Not found. In the failing run the follower's last dials came after seven to nine in vain, and it then had a new link. How late its mail was has not been measured. It is the only worker with a profile, so no guard has a line.
-The first things to look at are the gap before that last dial, and whether the budget put off its groups' subscriptions.
+**Cause.** While links keep being cut, a follower's groups wait to see whether the next one lasts. They waited for the later of two times: 3.65 s after the guard's start, and 3.4 s after the cut was noticed.
+A guard that is killed says nothing, so the cut was noticed 1.8 s after the guard was back. The groups were asked 5.2 s after that.
 
-**Test.** That test, which is left as it is, and fails.
+**Fix.** If the guard says when it started, the wait counts from then alone.
+
+**Cost.** Where guards restart by turns, groups may be asked on a few more links that then die. The simulator's tests of the budget pass.
+
+**Test.** `a_follower_of_many_groups_hears_within_five_seconds_of_the_last_restart_of_its_guards`, unchanged.

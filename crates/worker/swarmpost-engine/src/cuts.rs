@@ -55,10 +55,9 @@ impl Cuts {
                 (self.short_links >= SHORT_LINKS).then(|| self.last_at + (FOLLOWER_GAP_MAX - PAUSE));
             // Its welcome says whether the guard has just started.
             let started_at = if link.is_welcome { link.guard_started_at } else { Some(up_at) };
-            self.hold = match after_cut
-                .max(started_at.map(|at| at + (FOLLOWER_GAP_MAX - CHECK_TIME)))
-                .unwrap_or_default()
-            {
+            // The five seconds count from that start, and the cut may have been noticed seconds later.
+            let after_start = started_at.map(|at| at + (FOLLOWER_GAP_MAX - CHECK_TIME));
+            self.hold = match after_start.or(after_cut).unwrap_or_default() {
                 at if at > now => Hold::Until(at),
                 at => Hold::Checking { since: at, probe_at: now },
             };
