@@ -48,5 +48,8 @@ def leaks(who: tuple[Worker, Worker, str]) -> bool:
     return is_saved and "not for Jonas" in other.fetch()
 
 
-first, second = (sum(each(leaks, people)) for _ in range(2))
-verdict(not first + second, f"{first} first and {second} second devices of 40 posted to Jonas's group as `team`")
+# Half of the first devices only sync, with no contact.
+first = sum(each(leaks, people[:20]))
+each(lambda who: who[0].restored()("sync", "--timeout", 10), people[20:])
+second = sum(each(leaks, people))
+verdict(not first + second, f"{first} of 20 first and {second} of 40 second devices posted to Jonas's group as `team`")

@@ -10,11 +10,11 @@ A review estimated 12 minutes for compiling, 12 for the Rust tests, 15 for the s
 | work | seconds of CPU | from |
 |---|---|---|
 | The programs; the tests on top of them; the last release | 2,446; 951; 2,073 | the first run below |
-| Windows; Clippy and WebAssembly | 390; about 3,000 | that run; 0.4.0's |
+| Windows; Clippy; WebAssembly | 390; 1,193; 2,824 | the same |
 | The simulator's tests of workers; its other tests | 2,900; perhaps 4,000 | one run by hand; a guess |
-| All tests on a real clock | about 10,000 | 0.4.0's, scaled |
+| All tests on a real clock | about 11,000 | the first run, and a guess for `app` |
 
-That is about 26,000 s, or 14 minutes of 32 cores. So the target can be met only if compiling and simulating fill the cores while the tests on a real clock wait.
+That is about 28,000 s, or 15 minutes of 32 cores. So the target can be met only if compiling and simulating fill the cores while the tests on a real clock wait.
 
 ## The options
 
@@ -22,7 +22,7 @@ That is about 26,000 s, or 14 minutes of 32 cores. So the target can be met only
 |---|---|
 | Keep the steps, with more jobs in each | By the review's own targets that gives 25 minutes, with nothing to spare |
 | Fixed sets of cores | A set idles while its stage waits, and the run cannot be given a share |
-| **Start each stage when what it needs is there, and rank stages by niceness** | Chosen. Timed tests have 0, other tests on a real clock 4, builds that others wait for 8 or 12, and the rest 19 |
+| **Start each stage when what it needs is there, and rank stages by niceness** | Chosen. Timed tests have 0, other tests on a real clock 4, as has the web app's build, the tests' build 12, and the rest 19 |
 | Niceness alone for the simulations | On paper. Each of 32 tests starts up to 32 threads, and together those weigh more on a core than one node does. They run in the idle class |
 | Scripts' folders in `/dev/shm` | Some scripts mount their own over it. Each gets a tmpfs in a mount namespace, which also ends with it. The largest that was seen held 400 MB |
 | Every folder in memory | No test would meet a real `fsync`. The Rust tests, the audit and the scripts that `kinds.toml` lists stay on the disk |
@@ -41,7 +41,12 @@ Four smaller changes went with it. What each gains alone was not measured.
 
 | commit | machine | time | result |
 |---|---|---|---|
-| 2477ba32, cold | Shared with eight builds, which left it about 13 cores | Not a measure | Still running when this was written |
+| 2477ba32, cold | Shared with eight builds, which left it about 13 cores | `rust` ended after 27 minutes, and `wasm` only after 28, so `app` began then | Failed. See below |
+
+That run does not measure the target, but it shows the two longest chains. Its stages took these seconds: `build` 437, `compile` 239, `audit` 684, `rust` 486 and `disks` 99; and `wasm` 1,693, which `app` waits for. Besides, `scripts` took 732, `timed` 232, `stories` 621 and `browser` 424.
+So `wasm` now ranks with the tests, and checks its vectors beside the web app's build. Scripts run 32 at once in place of 40, since their lane has time to spare.
+
+Six scripts failed there and then passed alone on the same program, and were not traced further. `handover_loop` and two tests of the lab missed limits of time, and `an_urgent_message_takes_earlier_text_…` was not traced. The other failures were real, and came from that day's changes or from [moved draws](unsteady-tests.md#simulated-tests-that-pass-by-luck).
 
 ## What to know
 
