@@ -11,10 +11,10 @@ A review estimated 12 minutes for compiling, 12 for the Rust tests, 15 for the s
 |---|---|---|
 | The programs; the tests on top of them; the last release | 2,446; 951; 2,073 | the first run below |
 | Windows; Clippy; WebAssembly | 390; 1,193; 2,824 | the same |
-| The simulator's tests of workers; its other tests | 2,900; perhaps 4,000 | one run by hand; a guess |
-| All tests on a real clock | about 11,000 | the first run, and a guess for `app` |
+| The simulations | 5,705 | the same |
+| All tests on a real clock | 10,600 | the same, without processes that detach |
 
-That is about 28,000 s, or 15 minutes of 32 cores. So the target can be met only if compiling and simulating fill the cores while the tests on a real clock wait.
+That is about 26,000 s, or 14 minutes of 32 cores. So the target can be met only if compiling and simulating fill the cores while the tests on a real clock wait.
 
 ## The options
 
@@ -41,9 +41,9 @@ Four smaller changes went with it. What each gains alone was not measured.
 
 | commit | machine | time | result |
 |---|---|---|---|
-| 2477ba32, cold | Shared with eight builds, which left it about 13 cores | `rust` ended after 27 minutes, and `wasm` only after 28, so `app` began then | Failed. See below |
+| 2477ba32, cold | Shared with eight builds, which left it about 13 cores | 33 minutes | Failed. See below |
 
-That run does not measure the target, but it shows the two longest chains. Its stages took these seconds: `build` 437, `compile` 239, `audit` 684, `rust` 486 and `disks` 99; and `wasm` 1,693, which `app` waits for. Besides, `scripts` took 732, `timed` 232, `stories` 621 and `browser` 424.
+That run does not measure the target, but it shows the two longest chains. Its stages took these seconds: `build` 437, `compile` 239, `audit` 684, `rust` 486 and `disks` 99; and `wasm` 1,693 and `app` 236. Besides, `simulations` took 1,285, `scripts` took 732, `timed` 232, `stories` 621 and `browser` 424.
 So `wasm` now ranks with the tests, and checks its vectors beside the web app's build. Scripts run 32 at once in place of 40, since their lane has time to spare.
 
 Six scripts failed there and then passed alone on the same program, and were not traced further. `handover_loop` and two tests of the lab missed limits of time, and `an_urgent_message_takes_earlier_text_…` was not traced. The other failures were real, and came from that day's changes or from [moved draws](unsteady-tests.md#simulated-tests-that-pass-by-luck).

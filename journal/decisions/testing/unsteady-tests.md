@@ -91,13 +91,13 @@ They looked like regressions. Running the *earlier* build under `SWARMPOST_SEED_
 | `a_new_followers_first_relay_falls_silent_after_a_handshake_…` | 16 of 24 | [N4204](../../bugs/N4204-false-round-trip-after-a-hang.md) | 0 of 24 |
 | `a_slow_upload_is_never_taken_…` | 10 of 48 | [N4203](../../bugs/N4203-probes-wait-for-the-pace.md) for two of them. The rest are the tail of its bytes and time | Still about one shift in six |
 | `w10_a_paused_guard_is_left_within_a_minute_…` | 1 of 36 | It asked for the new link as the message came, and the welcome can come later | It waits for both, within the same minute |
+| `a_follower_of_many_groups_hears_…_of_the_last_restart_…` | 2 of 6 | [N4220](../../bugs/N4220-follower-of-groups-late-after-restarts.md) | See there |
 | `over_random_losses_outages_…` | once | Ten seeds need not meet each of three fates | It plays more seeds until they do |
 
 **Left.** These can still fail when the draws move. None was changed.
 
 - `no_guard_is_given_up_when_a_download_is_throttled_…` failed on 2 shifts of 2 in one build. Of five workers that gave up a guard, three did so at a standstill of TCP, and one on leaving QUIC for TCP. That is N521.
 - `the_dummy_of_a_long_text_keeps_its_place_too` failed on 2 shifts of 13. On one seed of its 96, the real sender put a short text in the same request as a file's head, and the cover did not.
-- `a_follower_of_many_groups_hears_within_five_seconds_of_the_last_restart_…` failed on 2 shifts of 4, and on none of 3 at the start of 0.7.0. In the run that was read, the subscriptions left 3.6 s after the link was back.
 - `the_newest_and_live_mail_…_on_a_satellite`, `five_hundred_texts_…`, `text_comes_first_…`, `an_hour_of_outages_is_ridden_out_…` and `mail_of_the_last_second_…` each failed when the draws moved, and were not traced here.
 
 **Not tried.** A stream of draws for each pair of nodes would keep most changes from moving other tests' dice. It would hide these bugs better, and would not mend them.

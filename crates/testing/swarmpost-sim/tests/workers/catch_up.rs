@@ -108,7 +108,8 @@ fn five_hundred_texts_take_no_longer_than_they_did_on_a_satellite() {
 #[test]
 #[should_panic(expected = "misses the target")]
 fn open_n521_five_hundred_texts_always_come_in_six_and_a_half_seconds_on_a_satellite() {
-    assert_always_within((30..330).map(|seed| text_and_photos_through_three_deaths(seed).0), SECOND * 13 / 2);
+    let batch = |first: u64| on_seeds(first..first + 20, |seed| text_and_photos_through_three_deaths(seed).0);
+    assert_always_within((30..330).step_by(20).flat_map(batch), SECOND * 13 / 2);
 }
 
 /// How long the text took, and how many times the floor all of it did.
