@@ -6,6 +6,7 @@
 - [The baseline, and what changed since](baseline.md)
 - [What the fixes since 0.3.0 cost](cost-of-the-fixes.md)
 - [A second reading of the tests that changed since 0.4.0](second-reading.md)
+- [A second reading of the tests and promises that changed since 0.6.0](second-reading-of-0.7.0.md)
 - [Seed 605706: the checker called a mended file a repeat](seed-605706.md)
 - [The clumsy operator](clumsy-operator.md)
 - [The clumsy worker](clumsy-worker.md)
