@@ -802,7 +802,7 @@ The older bugs above are not counted. Fixes caused 79 of the new ones: N2061, N2
 - [In a storm, saved texts took up to 40 s to reach connected followers](N4021-a-storm-makes-followers-late.md)
 - [N4030: ten members' scrubs filled a shared disk](N4030-scrubs-fill-a-shared-disk.md)
 - [N4034: after a loss, dropped mail that went again filled the quota](N4034-dropped-mail-fills-quota.md)
-- [N4100: after `new-history`, a swarm with three full disks can answer no reads](N4100-full-disks-after-a-new-history.md)
+- [N4100: after an election, a swarm with three full disks answered no fetches](N4100-full-disks-after-a-new-history.md)
 - [N4120 to N4122: three leads about losses](N4120-leads-about-losses.md)
 - [N4123: a shard that went on from an old copy served mail that had expired](N4123-old-survivor-serves-expired-mail.md)
 - [N4140: an admin who left drew the next key](N4140-leaving-admin-draws-the-key.md)

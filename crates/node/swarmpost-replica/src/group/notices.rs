@@ -110,9 +110,18 @@ impl ShardCopy {
     }
 
     /// Whether the leader may know, and not have said, that an entry past `applied` for which `is_wanted` holds is committed.
-    pub fn may_lack_notice(&self, applied: u64, topic: Topics, is_wanted: impl Fn(&[u8]) -> bool) -> bool {
+    pub fn may_lack_notice(
+        &self,
+        node: &Node,
+        applied: u64,
+        topic: Topics,
+        is_wanted: impl Fn(&[u8]) -> bool,
+    ) -> bool {
         let last = self.last_index();
-        if last <= applied || topic & self.peer_checks.long_followed() & self.following.told == topic {
+        let is_followed = topic & self.peer_checks.long_followed() & self.following.told == topic;
+        // No leader holds a notice back from a swarm with a full disk, and this one may never give a read index.
+        let may_be_stuck = !self.raft.commit_to_current_term() && self.has_full_voter(node);
+        if last <= applied || is_followed || may_be_stuck {
             return false;
         }
         let may_be_wanted = |index| match self.entries(index, index, 0).as_deref() {

@@ -101,8 +101,10 @@ impl Replicas {
         topic: Topics,
         is_wanted: impl Fn(&[u8]) -> bool,
     ) -> Freshness {
-        let lacks_notice =
-            self.working(group).is_some_and(|group| group.may_lack_notice(applied, topic, &is_wanted));
+        self.node.now = now.moment;
+        let lacks_notice = self
+            .working(group)
+            .is_some_and(|group| group.may_lack_notice(&self.node, applied, topic, &is_wanted));
         self.judge_freshness(now, group, applied, Moment::default(), lacks_notice, is_wanted)
     }
 

@@ -338,6 +338,44 @@ fn an_entry_that_three_full_disks_have_refused_holds_up_no_reader_under_the_next
 }
 
 #[test]
+fn a_poll_awaits_no_notice_of_one_wanted_entry_that_three_full_disks_have_refused() {
+    poll_past_refused_entries(1, true, false);
+}
+
+#[test]
+fn a_poll_awaits_no_notice_of_more_refused_entries_than_it_searches() {
+    poll_past_refused_entries(100, false, false);
+}
+
+#[test]
+fn a_poll_awaits_no_notice_of_a_refused_entry_that_has_left_memory() {
+    poll_past_refused_entries(1, false, true);
+}
+
+fn poll_past_refused_entries(count: usize, is_wanted: bool, restarts: bool) {
+    let mut cluster = Cluster::with_reserve_file();
+    cluster.save();
+    cluster.run(secs(2));
+    (3..=5).for_each(|id| fill(&mut cluster, id));
+    for _ in 0..count {
+        cluster.propose_at(1, GROUP, 30_000).unwrap();
+    }
+    cluster.run(secs(1));
+    cluster.kill([1]);
+    if restarts {
+        cluster.kill([2]);
+        cluster.start([2]);
+    }
+    cluster.run(secs(3));
+    cluster.until("the end", secs(3), |cluster| {
+        let (applied, topic) = (cluster.machines[&2].applied[&GROUP], crate::Topics::of(1));
+        let freshness = cluster
+            .act(2, |replicas, now| replicas.freshness_about(now, GROUP, applied, topic, |_| is_wanted));
+        freshness == crate::Freshness::Fresh
+    });
+}
+
+#[test]
 fn a_full_member_that_is_behind_sends_its_readers_on_at_once() {
     let mut cluster = Cluster::with_reserve_file();
     fill(&mut cluster, 4);

@@ -322,8 +322,11 @@ fn a_lost_shard_does_not_wait_for_a_directory_node_that_is_declared_lost() {
 
 #[test]
 fn a_shard_takes_deposits_that_come_late_though_it_has_no_lock_or_no_room() {
-    for (has_new_history, is_full) in [(false, false), (true, false), (false, true), (true, true)] {
-        let (mut org, [_]) = Org::of(77, 1);
+    let cases = [(77, false, false), (77, true, false), (77, false, true), (77, true, true)];
+    // On these seeds the next leader no longer has the refused mail in memory (N4100).
+    let further = [2077, 5077, 11077, 13077].map(|seed| (seed, true, true));
+    for (seed, has_new_history, is_full) in cases.into_iter().chain(further) {
+        let (mut org, [_]) = Org::of(seed, 1);
         let (owner, backups) = (device(&mut org.world), org.world.back_up_swarms());
         let thief = org.seize(owner);
         assert!(org.sign_out(owner, false));
