@@ -43,7 +43,7 @@ Three checks of the stored level stay, all in the signers' warrants. An old log 
 - The members' tests and most of the directory's had run at level 1, with deposits, mirrors and warrants off. The directory's bench signed reports with the key of a node's number, not of its card, and four tests failed or never ended once signatures counted.
 - Scripts that had an old program make their data now use 0.6.0. Four needed data that only 0.1.0, 0.2.0 or 0.4.0 could make while running, and were deleted: `k5_leftover_watermarks`, `k5b_foreign_groups_folder`,
   `unchecked_authors_are_told` and `restore_from_before_upgrade_is_told`. The replica's tests of released logs cover the first two.
-  Nothing replaces the other two, so the status's finding `claimed_loss`, and the event `unchecked` for a group of 0.2.0, have lost their tests on real processes.
+  Nothing replaces the other two, so the status's finding `claimed_loss`, and the event `unchecked` for a group of 0.2.0, have lost their tests on real processes. The roster's note of a claimed loss is tested on 0.4.0's stored data.
 - Some of the scripts that moved to 0.6.0 no longer meet the state that they were written for: a loss that cannot be proved (`restore_from_before_upgrade_leaks_posts`), a record that takes no notes (`leaver_of_old_group_reads_on`, `woken_follower_posts_to_thief`),
   and the lists of 0.2.0 to 0.4.0 (`released_*`, `*restore_of_last_release_*`). They now test the upgrade from 0.6.0. The stored archives could give those states back.
 

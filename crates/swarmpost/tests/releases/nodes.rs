@@ -6,7 +6,7 @@ use std::{path::Path, sync::Arc};
 
 use rand::SeedableRng;
 use swarmpost_agent::Agent;
-use swarmpost_base::{MessageId, Moment, NodeId, Now, Random, WallTime};
+use swarmpost_base::{Extras, MessageId, Moment, NodeId, Now, Random, WallTime};
 use swarmpost_client::Identity;
 use swarmpost_directory::{Directory, admin};
 use swarmpost_disk::{Disk, MemoryDisk, RealDisk};
@@ -17,6 +17,7 @@ use swarmpost_node::Config;
 use swarmpost_onion::{Hop, Keyring};
 use swarmpost_relay::Relay;
 use swarmpost_service::{Action, CallId, Disks, Event, Service};
+use swarmpost_wire::custody::{CHECKED, Checked, LOST, STUB};
 use swarmpost_wire::mail::{Fetch, Item, ItemKind, Op, PartRange, Reply, Request};
 use swarmpost_wire::peer::{Back, CircuitId, Forward, PeerFrame};
 
@@ -36,6 +37,10 @@ pub struct Nodes {
 
 impl Nodes {
     pub fn open(folder: &Path, role: NodeRole) -> Self {
+        Self::open_with_seed(folder, role, 0)
+    }
+
+    fn open_with_seed(folder: &Path, role: NodeRole, seed: u64) -> Self {
         let operator = Operator::open(folder).unwrap();
         let now = Now::new(Moment(1), WallTime(u64::MAX / 2));
         let (mut services, mut network) = (BTreeMap::new(), operator.genesis.blank());
@@ -53,7 +58,7 @@ impl Nodes {
                 .map(|folder| Arc::new(RealDisk::new(folder).unwrap()) as Arc<dyn Disk>);
             network = network.updated(&data.read("map").unwrap().unwrap()).unwrap().unwrap_or(network);
             let disks = Disks { keys, data, runtime: MemoryDisk::new().shared() };
-            let random = Random::seed_from_u64(node.0.into());
+            let random = Random::seed_from_u64(seed << 32 | u64::from(node.0));
             let service: Box<dyn Service> = if card.role == NodeRole::Directory {
                 Box::new(Directory::open(key, &genesis, disks, random, now).unwrap())
             } else if card.role == NodeRole::Relay {
@@ -113,37 +118,39 @@ impl Nodes {
     }
 
     fn read(&mut self, member: NodeId, owner: &Identity, op: Op) -> Vec<Item> {
+        let mut items = Vec::new();
+        for reply in self.ask(member, owner, op, &Extras::default()).0 {
+            match reply {
+                Reply::Page(page) => items.extend(page.items),
+                Reply::Part { id, index, body } => {
+                    items.extend(body.map(|body| Item { id, kind: ItemKind::Part { index }, body }));
+                }
+                other => panic!("{other:?}"),
+            }
+        }
+        items
+    }
+
+    fn ask(&mut self, member: NodeId, owner: &Identity, op: Op, extras: &Extras) -> (Vec<Reply>, Extras) {
         let (mailbox, random) = (owner.mailbox(), &mut Random::seed_from_u64(self.now.moment.0));
         let mut keyring = Keyring::open(MemoryDisk::new().shared(), random).unwrap();
         let middle = Hop { node: *self.network.map.relays.keys().next().unwrap(), key: keyring.newest() };
         let path =
             swarmpost_onion::Path { middle, member: Hop::from_map(&self.network.map, member).unwrap() };
-        let sealed = swarmpost_onion::seal(
-            &Request { mailbox, op },
-            Some(owner.signing_key()),
-            &[path],
-            false,
-            random,
-        );
+        let signer = op.is_read().then(|| owner.signing_key());
+        let sealed =
+            swarmpost_onion::seal_with(&Request { mailbox, op }, extras, signer, &[path], false, random);
         let (onion, mut reader) = sealed.unwrap();
         let mut peeled = keyring.peel_middle(&onion.routes[0].header, onion.payload, random).unwrap();
         let open = Forward::Open { header: peeled.header, payload: peeled.payload, is_hedge: false };
         self.events.push((member, Event::Peer(middle.node, PeerFrame::Forward(CircuitId(1), open))));
-        let mut items = Vec::new();
+        let mut replies = Vec::new();
         for action in self.run(Duration::from_secs(1)) {
             let Action::Send(_, _, PeerFrame::Back(_, Back::Reply { sealed, .. })) = action else { continue };
-            for reply in reader.read(0, &peeled.circuit.wrap(&sealed)).unwrap() {
-                match reply {
-                    Reply::Page(page) => items.extend(page.items),
-                    Reply::Part { id, index, body } => {
-                        items.extend(body.map(|body| Item { id, kind: ItemKind::Part { index }, body }));
-                    }
-                    other => panic!("{other:?}"),
-                }
-            }
+            replies.extend(reader.read(0, &peeled.circuit.wrap(&sealed)).unwrap());
         }
         assert!(reader.ended());
-        items
+        (replies, reader.extras().clone())
     }
 
     /// The leader's answer.
@@ -174,6 +181,8 @@ impl Nodes {
                 service.flush(self.now, &mut out);
                 for action in out {
                     match action {
+                        // The test plays the middle, though that node may run.
+                        Action::Send(_, _, PeerFrame::Back(..)) => rest.push(action),
                         Action::Send(to, _, frame) if all.contains(&to) => {
                             self.events.push((to, Event::Peer(node, frame)))
                         }
@@ -220,5 +229,37 @@ fn every_storage_node_starts_from_its_old_index_if_that_is_of_todays_format() {
             assert_eq!(nodes.metric(member, "member_index_rebuilds_total"), 0, "{release}");
             assert!(nodes.metric(member, "member_mailboxes") > 0);
         }
+    }
+}
+
+/// A backup by 0.4.0 has no key for stubs, so each start from it draws another. One by 0.6.0 has the key.
+#[test]
+fn a_loss_is_noted_as_claimed_only_after_a_restore_from_a_backup_that_has_no_key() {
+    for (release, has_key) in [("0.4.0", false), ("0.6.0", true)] {
+        // Starts from the backup, and sends a message that shows the stub `lost`.
+        let restore = |seed: u8, lost| {
+            let (folder, id) = (crate::unpack(release), MessageId([seed; 16]));
+            let (bob, folder) = (crate::bob(&folder).identity().clone(), folder.path().join("network"));
+            let mut nodes = Nodes::open_with_seed(&folder, NodeRole::Directory, seed.into());
+            let member = nodes.swarm_of(&bob)[0];
+            let item = Item { id, kind: ItemKind::Head { parts: 0 }, ..nodes.fetch(member, &bob).remove(0) };
+            let checked = Checked { epoch: Default::default(), is_required: false };
+            let mut extras = Extras::default().with(CHECKED, &checked);
+            if let Some(stub) = &lost {
+                extras.set(LOST, stub);
+            }
+            let stub = nodes.ask(member, &bob, Op::Send(vec![item]), &extras).1.get(STUB).expect("a stub");
+            nodes.run(Duration::from_secs(20));
+            let data = Config::load(&folder.join(format!("nodes/{member}"))).unwrap().data_folder();
+            let cached = std::fs::read(data.join("map")).unwrap();
+            let network = nodes.network.updated(&cached).unwrap().expect("a later map");
+            let shard = network.map.shard_of(&bob.mailbox());
+            (stub, shard, network.claimed_losses(), network.map.proven_losses(network.roster.time()))
+        };
+        let (stub, _, claimed, proven) = restore(1, None);
+        assert_eq!((claimed, proven), (vec![], vec![]), "{release}, with no loss");
+        let (_, shard, claimed, proven) = restore(2, Some(stub));
+        assert_eq!(claimed, Vec::from_iter((!has_key).then_some(shard)), "{release}");
+        assert_eq!(proven.contains(&shard), has_key, "{release}");
     }
 }
