@@ -19,6 +19,11 @@ impl Groups<'_> {
         self.get(key)?.map_or(Ok(None), |kept| self.queued_timer(&kept))
     }
 
+    /// Whether a group's record is behind `timer`, as after an earlier release set that for its setter's next post.
+    pub(crate) fn record_lacks(self, key: &PublicKey, timer: Timer) -> Result<bool> {
+        Ok(self.get(key)?.is_some_and(|kept| kept.tracker.terms.timer < Some(timer)))
+    }
+
     pub(super) fn queued_timer(self, kept: &Kept) -> Result<Option<Timer>> {
         // The archive of a large group is too much to open for each post.
         let archive = if kept.tracker.is_changing() { self.archive(&kept.key())? } else { return Ok(None) };

@@ -25,7 +25,7 @@ impl Tx<'_> {
         if LONGER.get(self, &conversation.0)? == Some(timer) {
             return Ok(self.wall().0 / 1000 < timer.set_at.saturating_add(MEMBERS_WAIT_SECONDS));
         }
-        Ok(timers.is_with_another(conversation)?
+        Ok((timers.is_with_another(conversation)? || self.groups().record_lacks(conversation, timer)?)
             && ANNOUNCED.get(self, &conversation.0)?.is_none_or(|(theirs, _)| theirs != timer)
             && !timers.changes(conversation)?.iter().any(|change| change.after == timer))
     }
