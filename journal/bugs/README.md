@@ -4,6 +4,9 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 
 ## Open
 
+- [N4124: a node that returns late hands nothing over](N4124-late-node-hands-nothing-over.md)
+- [N4221: in a crowd, a follower on TCP waits behind the handshakes](N4221-tcp-follower-waits-behind-handshakes.md)
+- [N4240: a disk with slow fsyncs refills very slowly](N4240-slow-fsyncs-starve-a-refill.md)
 - [A read guard can mark a mailbox's reader, and one node can guess from timing](K34-marking-and-timing.md)
 - [Retired directory keys can deceive a worker who missed the hand-over](K38-retired-directory-keys.md)
 - [A deleted message's `--id` can test a guess at its text](K43-deleted-id-tests-a-guess.md)

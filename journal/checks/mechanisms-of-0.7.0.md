@@ -15,7 +15,7 @@ Each story paired a new mechanism with second devices, backups, timers, revocati
 | [N4265](../bugs/N4265-first-sync-after-upgrade-and-loss-hangs.md) | the upgrade, and a loss | The first `sync` timed out on a healthy network | fixed |
 | [N4266](../bugs/N4266-queued-leave-listed-as-done.md) | a leave, and no link | A queued leave was listed as done | fixed |
 | [N4267](../bugs/N4260-departed-callers-correction-is-ignored.md) | the fix of N4260, and a former poster | A correction counted though it was saved after its author's posting had ended | fixed |
-| [N4268](../bugs/N4268-deputys-timer-waits-after-the-upgrade.md) | the upgrade, posters and a timer | A deputy's timer is shown as in force before the others have it | open |
+| [N4268](../bugs/N4268-deputys-timer-waits-after-the-upgrade.md) | the upgrade, posters and a timer | A deputy's timer is shown as in force before the others have it | fixed |
 
 N4260 and N4267 came from reading the code. N4262, N4263 and N4265 came from stories that were written for something else, and showed only because each story printed every message's timer and every exit code.
 
