@@ -9,7 +9,7 @@ A worker could give "Driver" to a second address. Any device that was behind the
 | | wrong recipient | cost of a send by a name |
 |---|---|---|
 | Check on devices that know of another, as in 0.6.0 | On a device that has not heard of the other, with no link, or after a restore of every node | One round trip, and a wait while that swarm is down |
-| Check on every device ([measured](../../bugs/N1820-backup-sends-to-a-former-address.md)) | After a restore of every node | 14.3 kB instead of 7.5, and 0.77 s instead of 0.22 |
+| Check on every device ([measured](../../bugs/N1820-backup-sends-to-former-address.md)) | After a restore of every node | 14.3 kB instead of 7.5, and 0.77 s instead of 0.22 |
 | Bind a conversation to its address | A command still types a name | None |
 | **Never give a name twice** | None. A device that is behind can write to a removed contact, under that person's own name | None |
 

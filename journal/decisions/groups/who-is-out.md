@@ -8,7 +8,7 @@ Release 0.6.0 could seal a post under a key that somebody held who was out of th
 | A leaver drew the next key, and an altered program could keep it ([K40](../../bugs/K40-leaver-keeps-keys.md)) | `open_k40_a_leaver_who_remembers_…` |
 | An urgent post went after 2 s of silence from the book ([N1847](../../bugs/N1847-posts-sealed-to-shut-out-device.md)) | `open_n1847_no_urgent_post_…` |
 | An outsider in a group of over 200 could not test the book's hashes against the roll (N1847) | `open_n1847_no_post_of_an_outsider_…` |
-| A group's record did not name the book of a member who enrolled later ([N2821](../../bugs/N2821-outsiders-post-to-the-revoked.md)) | `groups/unaccepted_group_posts_to_the_revoked` |
+| A group's record did not name the book of a member who enrolled later ([N2821](../../bugs/N2821-late-enrolment-goes-untold.md)) | `groups/unaccepted_group_posts_to_the_revoked` |
 | Notes that older admins took away (N2640, N3220) | scripts with 0.5.0 |
 
 Reading the code showed two more. An admin leaves by a record of their own, and so draws its key (N4140). And a record that was full of notes took no leave, while posts went on (N4141).
