@@ -42,11 +42,19 @@ Four smaller changes went with it. What each gains alone was not measured.
 | commit | machine | time | result |
 |---|---|---|---|
 | 2477ba32, cold | Shared with eight builds, which left it about 13 cores | 33 minutes | Failed. See below |
+| 0c0be912, cold | 32 cores, with one build and, for three minutes, six more browsers beside it | 19 minutes | Three tests failed. See below |
 
-That run does not measure the target, but it shows the two longest chains. Its stages took these seconds: `build` 437, `compile` 239, `audit` 684, `rust` 486 and `disks` 99; and `wasm` 1,693 and `app` 236. Besides, `simulations` took 1,285, `scripts` took 732, `timed` 232, `stories` 621 and `browser` 424.
+The first run does not measure the target, but it shows the two longest chains. Its stages took these seconds: `build` 437, `compile` 239, `audit` 684, `rust` 486 and `disks` 99; and `wasm` 1,693 and `app` 236. Besides, `simulations` took 1,285, `scripts` took 732, `timed` 232, `stories` 621 and `browser` 424.
 So `wasm` now ranks with the tests, and checks its vectors beside the web app's build. Scripts run 32 at once in place of 40, since their lane has time to spare.
 
 Six scripts failed there and then passed alone on the same program, and were not traced further. `handover_loop` and two tests of the lab missed limits of time, and `an_urgent_message_takes_earlier_text_…` was not traced. The other failures were real, and came from that day's changes or from [moved draws](unsteady-tests.md#simulated-tests-that-pass-by-luck).
+
+The second run had three failures.
+
+- A page's test had a worker sync while the registrar's page was still sending her invitations. That came once in 21 runs on 0.6.0 too. The test now waits for the registrar.
+- The lab's `smoke` was invalid, since its driver ran 0.84 s late. Its niceness of -10 does not count against browsers, which start sessions of their own. The lab's tests are now the last stage, which adds about four minutes.
+- In the web app's test of a killed browser, a file of 6 MB was refused for 60 s, with "too few members of the swarm are reachable". **This is not traced.** It came while the six extra browsers ran, just after the network had been restarted.
+  The first guess was that followers who fall behind are now paced as copies. But 108 such files, sent after 18 restarts on four shared cores, each took at most 2 s, as on 0.6.0. Beside 48 busy sessions, both releases stalled alike for about 57 s. So starvation is the likely cause, and the pacing is not ruled out.
 
 ## What to know
 

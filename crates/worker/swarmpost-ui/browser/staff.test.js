@@ -50,6 +50,8 @@ test("a registrar imports and revokes on the page, and a worker's page follows",
   await worker.button("Write: <b>Amina</b>").click();
   await worker.write("Hello");
   await worker.message("Hello").getByText("Saved").waitFor();
+  // The registrar's page may still be sending her invitations.
+  registrar.run("sync");
   run("--home", amina, "sync");
   run("--home", amina, "send", "Zoé", "Hello yourself", "--wait");
   await worker.message("Hello yourself").waitFor();
