@@ -1,9 +1,20 @@
 # N4124: a node that returns late hands nothing over
 
-Status: open
+Status: fixed
 
-**Found.** A second reader (a model) found it in the promises. It has no test that is expected to fail.
+**Found.** A second reader (a model) found it in the promises.
 
-**Cause.** A shard forgets an ID with its mail, so a late hand-over could bring back mail that had already come back and expired. [The rule of one date](../decisions/storage/one-date.md#hand-over) therefore ends hand-over once the first mail that came back has expired. 0.6.0 handed over however late, and revived expired mail.
+**Cause.** A shard forgets an ID with its mail, so a late hand-over could bring back mail that had already come back and expired. [The rule of one date](../decisions/storage/one-date.md#hand-over) therefore ended hand-over once the first mail that came back has expired. 0.6.0 handed over however late, and revived expired mail.
 
-**Fix to try.** Let a shard remember the IDs that came back after a loss, and hand over only the others.
+**Fix.** A shard remembers the heads that came back, and a hand-over leaves out only those that have since expired. Where the shard cannot know, it takes the mail: after a second loss, past a million heads, or after a loss in 0.6.0. Mail that comes twice is hidden by its reader's device, and mail that never comes is lost.
+
+| where to keep them | outcome, on paper unless said |
+|---|---|
+| As a bitmap of the old log's indexes, at one bit each | A stub names only the last index of its request, so a resend cannot say which entry it replaces |
+| As mail in a mailbox of the shard's own | The leader would have to renew it every retention |
+| In the ledger's header | Every checkpoint would write up to 13 MB, for each 8 MB of log |
+| **In a row of their own, and in the snapshot** | Built. The row is written only when it has changed, and a checkpoint gives way to a batch then |
+
+It costs one small entry for each resend, and about 24 bytes of memory for each head. A network that has lost nothing pays nothing.
+
+**Test.** `dates::a_member_that_returns_many_retentions_late_…` has two senders, of whom one returns. The tooth `hand-overs-end` now removes the new check.

@@ -4,7 +4,6 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 
 ## Open
 
-- [N4124: a node that returns late hands nothing over](N4124-late-node-hands-nothing-over.md)
 - [N4221: in a crowd, a follower on TCP waits behind the handshakes](N4221-tcp-follower-waits-behind-handshakes.md)
 - [N4240: a disk with slow fsyncs refills very slowly](N4240-slow-fsyncs-starve-a-refill.md)
 - [A read guard can mark a mailbox's reader, and one node can guess from timing](K34-marking-and-timing.md)
@@ -808,6 +807,7 @@ The older bugs above are not counted. Fixes caused 79 of the new ones: N2061, N2
 - [N4100: after an election, a swarm with three full disks answered no fetches](N4100-full-disks-after-a-new-history.md)
 - [N4120 to N4122: three leads about losses](N4120-leads-about-losses.md)
 - [N4123: a shard that went on from an old copy served mail that had expired](N4123-old-survivor-serves-expired-mail.md)
+- [N4124: a node that returns late hands nothing over](N4124-late-node-hands-nothing-over.md)
 - [N4140: an admin who left drew the next key](N4140-leaving-admin-draws-the-key.md)
 - [N4141: posts went on though a full record could take no leave](N4141-full-record-hides-a-leave.md)
 - [N4142: a post that was moved before the list had come lost its timer](N4142-moved-post-loses-its-timer.md)

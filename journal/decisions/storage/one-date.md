@@ -30,10 +30,10 @@ The shard forgets an ID with its mail, so a late member can revive what has come
 |---|---|
 | A retention after the first date | On paper. Mail that was 13 days old at the loss would get one day |
 | Until any mail from after the loss has expired | On paper. It needs no state, but two tests have a lone member return later than that, and rightly hand over |
-| Remember each ID that came back | On paper. Up to 2.3 million a swarm |
-| **Until mail that came back has expired** | Chosen. Resends carry a mark, and the epoch notes the first one's index |
+| **Remember each ID that came back** | Rejected at first, for up to 2.3 million a swarm, and [built later](../../bugs/N4124-late-node-hands-nothing-over.md) |
+| Until mail that came back has expired | Chosen first. Resends carry a mark, and the epoch notes the first one's index |
 
-On a busy network the last equals the second, since some sender returns at once. A member that is later than that no longer hands anything over, where 0.6.0 did. Its mail's senders still resend it.
+On a busy network the last equals the second, since some sender returns at once. A member that was later than that handed nothing over, where 0.6.0 did. That was a loss, so it did not last.
 The same test replaced the 90 days for which groups kept old keys (N2706). A salvage by command was not built, since it would bring back nothing that hand-over does not.
 
 **A log's end** (N2920). Setting the whole log aside had been tried, and empties a voter just after a restore. Only the overwritten entries are now copied out, and the append does not wait for that copy.

@@ -382,10 +382,7 @@ impl Map {
 impl Network {
     /// Whether some shard has had a loss, and would still take the mail of a member that returned.
     pub fn awaits_hand_over(&self) -> bool {
-        self.map.annex.rows(EPOCHS).any(|(shard, epochs)| {
-            let heard = self.roster.expiry(ShardId(shard as u32));
-            epochs.awaits_hand_over(epochs.expired_by(heard).unwrap_or(0))
-        })
+        self.map.annex.rows(EPOCHS).any(|(_, epochs)| epochs.awaits_hand_over(self.roster.time()))
     }
 
     /// The shards in which a sender has claimed a loss that can be neither proved nor ruled out.

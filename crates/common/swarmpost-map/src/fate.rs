@@ -82,32 +82,32 @@ impl Epochs {
         is_news
     }
 
-    /// Whether mail that epoch `lost_in` lacked may have come back and expired since, in a log that has `expired` so far.
+    /// Whether a log that has `expired` so far still takes mail that epoch `lost_in` lacked.
     ///
-    /// The shard forgets an ID with its mail, so a hand-over would then revive it. `may_be_unnoted` is for mail that its
-    /// sender never knew to be saved, and so repeats as any other.
-    pub fn has_outlived(&self, lost_in: EpochName, may_be_unnoted: bool, expired: u64) -> bool {
-        let Some(place) = self.listed.iter().position(|epoch| epoch.name == lost_in) else { return true };
-        (place..self.listed.len()).any(|place| {
-            let epoch = &self.listed[place];
-            let first_back = match epoch.start {
-                Some(start) if !may_be_unnoted => start.first_back,
-                _ => Some(epoch.kept.index() + 1),
-            };
-            first_back.is_some_and(|index| has_expired(index, &self.listed[place + 1..], expired))
-        })
+    /// A sender repeats mail that `may_be_unsaved` as any other, so the shard cannot know that it has come back. Such mail is
+    /// taken only until the first mail from after its loss has expired.
+    pub fn takes_hand_over(&self, lost_in: EpochName, may_be_unsaved: bool, expired: u64) -> bool {
+        let Some(place) = self.listed.iter().position(|epoch| epoch.name == lost_in) else { return false };
+        let is_outlived = |place: usize| {
+            has_expired(self.listed[place].kept.index() + 1, &self.listed[place + 1..], expired)
+        };
+        !may_be_unsaved || !(place..self.listed.len()).any(is_outlived)
     }
 
-    /// Whether a member could still hand over what the last loss took, to a log that has `expired` so far.
-    pub fn awaits_hand_over(&self, expired: u64) -> bool {
-        self.last_loss().is_some_and(|loss| !self.has_outlived(loss.name, false, expired))
+    /// Whether a member could still hand over what the last loss took, so that groups should keep their old keys.
+    pub fn awaits_hand_over(&self, now: Date) -> bool {
+        self.last_loss()
+            .is_some_and(|loss| now.since(loss.date()) < Self::LISTED_FOR || !self.has_mail_back())
+    }
+
+    fn has_mail_back(&self) -> bool {
+        let place = self.listed.iter().rposition(|epoch| epoch.loss.is_some()).unwrap_or(self.listed.len());
+        self.listed[place..].iter().any(|epoch| epoch.start.is_some_and(|it| it.first_back.is_some()))
     }
 
     /// Whether lost mail has come back after a loss that is not yet [`Epochs::LISTED_FOR`] old.
     pub fn is_healing(&self, now: Date) -> bool {
-        let Some(place) = self.listed.iter().rposition(|epoch| epoch.loss.is_some()) else { return false };
-        now.since(self.listed[place].date()) < Self::LISTED_FOR
-            && self.listed[place..].iter().any(|epoch| epoch.start.is_some_and(|it| it.first_back.is_some()))
+        self.has_mail_back() && self.last_loss().is_some_and(|loss| now.since(loss.date()) < Self::LISTED_FOR)
     }
 
     /// Whether mail that another shard saved at `time` would go again, had it met this `loss`. It is a close guess.
@@ -198,17 +198,16 @@ mod tests {
     }
 
     #[test]
-    fn a_hand_over_is_possible_until_mail_that_came_back_has_expired() {
+    fn only_mail_that_may_be_unsaved_has_a_last_day_for_its_hand_over() {
         let (mut epochs, lost_in) = (Epochs::default(), EpochName([1; 4]));
         epochs.begin(epoch(1, 10, 0, Start::default()), RETENTION);
-        assert!(!epochs.has_outlived(lost_in, false, u64::MAX));
         assert!(!epochs.note_back(10) && epochs.note_back(30) && !epochs.note_back(31));
-        assert_eq!([29, 30].map(|expired| epochs.has_outlived(lost_in, false, expired)), [false, true]);
-        for (expired, is_outlived) in [(29, false), (30, true)] {
-            let mut burnt = epochs.clone();
-            burnt.begin(epoch(2, 0, 20, Start { expired, ..Start::default() }), RETENTION);
-            assert_eq!(burnt.has_outlived(lost_in, false, 99), is_outlived);
-        }
+        assert!(epochs.takes_hand_over(lost_in, false, u64::MAX));
+        assert!(!epochs.takes_hand_over(EpochName([9; 4]), false, 0));
+        assert_eq!([10, 11].map(|expired| epochs.takes_hand_over(lost_in, true, expired)), [true, false]);
+        let mut burnt = epochs.clone();
+        burnt.begin(epoch(2, 0, 20, Start { expired: 11, ..Start::default() }), RETENTION);
+        assert!(!burnt.takes_hand_over(lost_in, true, 0));
     }
 
     #[test]

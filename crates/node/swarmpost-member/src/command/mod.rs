@@ -21,6 +21,7 @@ use swarmpost_wire::record::Put;
 
 use crate::clock::ShardTime;
 use crate::custody::Custody;
+use crate::ledger::Print;
 
 const VERSION: u8 = 2;
 
@@ -63,6 +64,8 @@ pub enum Command<'a> {
     LocksSettled(Age),
     /// Only release 0.6.0 wrote it: the time in the stubs of the mail that follows.
     Served(Date),
+    /// These heads, which a loss had taken, are back at these log indexes.
+    Returned(Vec<(Print, u64)>),
 }
 
 impl<'a> Command<'a> {
@@ -86,9 +89,14 @@ impl<'a> Command<'a> {
                 | Self::Note { mailbox, .. }
                 | Self::Lapse(mailbox),
             ) => is_read(mailbox),
-            Ok(Self::Confirm | Self::Stamp { .. } | Self::Rules(_) | Self::Custody(_) | Self::Served(_)) => {
-                false
-            }
+            Ok(
+                Self::Confirm
+                | Self::Stamp { .. }
+                | Self::Rules(_)
+                | Self::Custody(_)
+                | Self::Served(_)
+                | Self::Returned(_),
+            ) => false,
             // A member that has not applied these refuses its readers, or has borrowed the deposits.
             Ok(Self::Deposits(_) | Self::LocksSettled(_)) => false,
             Ok(Self::Expire(_)) | Err(_) => true,

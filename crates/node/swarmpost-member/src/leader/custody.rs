@@ -14,7 +14,7 @@ use swarmpost_wire::mail::{Item, ItemId, LossMark, NotSaved, Op, Refusal, Reply}
 use super::{Desk, Leader};
 use crate::command::{Command, Lanes};
 use crate::custody::{Custody, LASTING_BYTES};
-use crate::ledger::Fault;
+use crate::ledger::{Fault, Print};
 
 const SPENT_MAX: usize = 64;
 /// How many declared losses a restore may have undone, for a stub from after them to prove it.
@@ -165,11 +165,15 @@ impl Desk<'_> {
         Date(now.0.saturating_sub(age.try_into().unwrap_or(u32::MAX)).max(began.0.saturating_add(1)))
     }
 
-    /// Logs that lost mail is back at `index`, if it is the first. Once that expires, no old log may hand any over.
-    pub(super) fn note_back(&mut self, index: u64) {
-        let Some(mut custody) = self.custody().cloned() else { return };
-        if custody.epochs.note_back(index) {
-            // The mail is stored, so nothing may be refused now. The next to come back stands in for it.
+    /// Logs that lost heads are back at these indexes, so that no old log hands them over once they have expired.
+    pub(super) fn note_back(&mut self, mut heads: Vec<(Print, u64)>) {
+        heads.retain(|&(print, index)| self.ledger.returned().index_of(print) != Some(index));
+        let Some(first) = heads.iter().map(|(_, index)| *index).min() else { return };
+        // The mail is stored, so nothing may be refused now.
+        self.propose(&Command::Returned(heads)).ok();
+        if let Some(mut custody) = self.custody().filter(|it| it.epochs.first_back().is_none()).cloned()
+            && custody.epochs.note_back(first)
+        {
             self.propose(&Command::Custody(Box::new(custody))).ok();
         }
     }
@@ -258,11 +262,11 @@ impl Desk<'_> {
         if checked.epoch != epoch || asked.extras.get(LOST).is_some() {
             extras.set(EPOCHS, &custody.epochs.for_sender_in(checked.epoch));
         }
-        let mut indexes = Vec::new();
+        let (mailbox, mut heads) = (&asked.request.mailbox, Vec::new());
         for head in called_saved(&asked.request.op, reply).into_iter().filter(|item| item.part.is_none()) {
-            indexes.extend(self.find(&asked.request.mailbox, head)?.map(|place| place.index));
+            heads.extend(self.find(mailbox, head)?.map(|place| (head.id, place.index)));
         }
-        if let Some(&index) = indexes.iter().max() {
+        if let Some(index) = heads.iter().map(|(_, index)| *index).max() {
             let term = custody.term_in_epoch(self.leader.term).unwrap_or(u8::MAX);
             let saved = SavedAt { epoch, term, index, time: self.date_of(index, custody) };
             extras.set(STUB, &Stub::new(&custody.stub_key, saved));
@@ -270,10 +274,8 @@ impl Desk<'_> {
                 extras.set(EXPIRED, &through);
             }
         }
-        if let Some(&first) =
-            indexes.iter().min().filter(|_| self.is_again && custody.epochs.first_back().is_none())
-        {
-            self.note_back(first);
+        if self.is_again {
+            self.note_back(heads.into_iter().map(|(id, index)| (Print::of(mailbox, id), index)).collect());
         }
         Ok(extras)
     }

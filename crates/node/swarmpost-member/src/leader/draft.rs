@@ -98,6 +98,7 @@ impl Draft {
             | Command::Lapse(_)
             | Command::Note { .. }
             | Command::Served(_)
+            | Command::Returned(_)
             | Command::Deposits(_)
             | Command::LocksSettled(_) => {}
             Command::Stamp { .. } => self.last_chore = index,

@@ -8,7 +8,7 @@ use swarmpost_wire::record::RecordId;
 use super::judge::Stop;
 use super::{Asker, Desk, Held};
 use crate::hand_over::{OldMail, Parcel};
-use crate::ledger::Fault;
+use crate::ledger::{Fault, Print};
 use crate::peer::Outcome;
 
 impl Desk<'_> {
@@ -19,9 +19,11 @@ impl Desk<'_> {
             self.age().history >= parcel.history && self.begin_epoch().is_ok() && !self.is_epoch_due();
         let Some(custody) = self.custody().filter(|_| is_ready) else { return declined(Refusal::NoQuorum) };
         let mut extras = Extras::default().with(EPOCHS, &custody.epochs);
-        let (mut saved, mut rest) = (0, None);
+        let (mut saved, mut rest, mut back) = (0, None, Vec::new());
         for mail in &parcel.mail {
-            match self.take_old_mail(mail) {
+            let taken = self.take_old_mail(mail);
+            back.extend(self.place_of_head(mail)?);
+            match taken {
                 // Only its sender can make such a file whole.
                 Ok(()) | Err(Stop::Refused(Refusal::PartsMissing)) => saved += 1,
                 Err(Stop::Fault(fault)) => return Err(fault),
@@ -31,6 +33,7 @@ impl Desk<'_> {
                 }
             }
         }
+        self.note_back(back);
         if let Some(stub) = self.last_stub() {
             extras.set(STUB, &stub);
         }
@@ -48,12 +51,16 @@ impl Desk<'_> {
     fn take_old_mail(&mut self, mail: &OldMail) -> Result<(), Stop> {
         let OldMail { mailbox, record: (number, tag), item, saved_at, lost_in, may_be_unsaved } = mail;
         let expired = self.ledger.expired().main.max(self.leader.draft.expired.main);
-        let is_outlived =
-            self.custody().is_none_or(|it| it.epochs.has_outlived(*lost_in, *may_be_unsaved, expired));
-        if self.network.map.shard_of(mailbox) != self.shard || is_outlived {
+        let back_at = self.ledger.returned().index_of(Print::of(mailbox, item.id));
+        let is_outlived = back_at.is_some_and(|index| index <= expired)
+            || !self
+                .custody()
+                .is_some_and(|it| it.epochs.takes_hand_over(*lost_in, *may_be_unsaved, expired));
+        if self.network.map.shard_of(mailbox) != self.shard
+            || is_outlived
+            || self.holds(mailbox, item.item_id())?
+        {
             return Ok(());
-        } else if self.holds(mailbox, item.item_id())? {
-            return self.note_if_head_is_back(mail);
         }
         if *number > 0 && self.is_recovering(mailbox) {
             return Err(Refusal::Busy { retry_after_ms: 0 }.into());
@@ -71,19 +78,12 @@ impl Desk<'_> {
         if is_in_line || held.is_lock() || held.check_post(None, None).is_ok() {
             let parts = self.parts_of(mailbox, item)?;
             self.append(mailbox, item, parts, Some(*saved_at))?;
-            self.note_if_head_is_back(mail)?;
         }
         Ok(())
     }
 
-    fn note_if_head_is_back(&mut self, OldMail { mailbox, item, .. }: &OldMail) -> Result<(), Stop> {
-        let first = self.custody().and_then(|custody| custody.epochs.first_back());
-        if item.item_id().part.is_none()
-            && let Some(place) = self.find(mailbox, item.item_id())?
-            && first.is_none_or(|first| place.index < first)
-        {
-            self.note_back(place.index);
-        }
-        Ok(())
+    fn place_of_head(&self, OldMail { mailbox, item, .. }: &OldMail) -> Result<Option<(Print, u64)>, Fault> {
+        let place = if item.item_id().part.is_none() { self.find(mailbox, item.item_id())? } else { None };
+        Ok(place.map(|place| (Print::of(mailbox, item.id), place.index)))
     }
 }

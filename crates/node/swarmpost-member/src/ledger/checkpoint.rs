@@ -20,7 +20,7 @@ pub struct Checkpoint {
 }
 
 impl Ledger {
-    /// `None` if it has had no batch. The last one must have been written.
+    /// `None` if it has had no batch, or none since lost mail came back. The last one must have been written.
     pub fn checkpoint(&self) -> Option<Checkpoint> {
         let changed = self.mailboxes.awake().map(|(_, mailbox)| mailbox).filter(|mailbox| mailbox.changed);
         let with_slots = |mailbox: &Mailbox| {
@@ -31,7 +31,7 @@ impl Ledger {
             )
         };
         Some(Checkpoint {
-            base: (self.generation, self.saved?),
+            base: (self.generation, self.saved.filter(|_| !self.has_unsaved_returns())?),
             header: Header { tally: tally(&self.mailboxes), ..self.header.clone() },
             mailboxes: changed.map(with_slots).collect(),
             ids: self.recent_ids.iter().map(|(&id, &place)| (id, place)).collect(),

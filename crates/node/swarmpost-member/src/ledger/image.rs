@@ -7,7 +7,7 @@ use swarmpost_wire::mail::Item;
 
 use super::keys::Generation;
 use super::mailbox::Lapses;
-use super::{Fault, Header, Ids, Ledger, Mailbox, Slot};
+use super::{Fault, Header, Ids, Ledger, Mailbox, Returned, Slot};
 use crate::command::{LANES, Lanes};
 use crate::index::Index;
 
@@ -26,6 +26,7 @@ pub struct Image {
     mailboxes: Vec<(Mailbox, Lapses, Lanes<Vec<Slot>>)>,
     ids: Ids,
     rescued: Rescued,
+    returned: Returned,
 }
 
 impl Image {
@@ -57,8 +58,9 @@ impl Ledger {
         );
         let mut ids = Ids::clone(&self.saving_ids);
         ids.extend(&self.recent_ids);
-        let mut image =
-            Image { header: self.header.clone(), mailboxes: Vec::new(), ids, rescued: self.rescued.clone() };
+        let (header, rescued, returned) =
+            (self.header.clone(), self.rescued.clone(), Returned::clone(&self.returned));
+        let mut image = Image { header, mailboxes: Vec::new(), ids, rescued, returned };
         let has_rows = self.was_ever_saved();
         move || {
             for (place, (filed, mailbox)) in all {
@@ -105,7 +107,7 @@ impl Ledger {
             }
             mailboxes.push(Mailbox { changed: true, lapses, ..mailbox });
         }
-        let (recent_ids, rescued) = (image.ids, image.rescued);
-        Ok(Self { recent_ids, rescued, ..Self::new(index, generation, image.header, mailboxes) })
+        let (recent_ids, rescued, returned) = (image.ids, image.rescued, Arc::new(image.returned));
+        Ok(Self { recent_ids, rescued, returned, ..Self::new(index, generation, image.header, mailboxes) })
     }
 }

@@ -22,6 +22,7 @@ const HEADER: u8 = 0;
 const MAILBOX: u8 = 1;
 const SLOTS: u8 = 2;
 const ID: u8 = 3;
+const RETURNED: u8 = 4;
 /// A generation, a kind and a mailbox.
 const PREFIX_BYTES: usize = 4 + 1 + 4;
 
@@ -50,6 +51,10 @@ impl Generation {
             None => self.key(ID, mailbox, &item.id.0, &[]),
             Some(part) => self.key(ID, mailbox, &item.id.0, &part.to_be_bytes()),
         }
+    }
+
+    pub fn returned_key(self) -> Vec<u8> {
+        self.key(RETURNED, 0, &[], &[])
     }
 
     fn key(self, kind: u8, mailbox: u32, first: &[u8], second: &[u8]) -> Vec<u8> {

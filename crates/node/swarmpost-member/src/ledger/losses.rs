@@ -1,10 +1,12 @@
 //! What an accepted loss does to a log: it cuts off the end, and may blank entries that no copy could read.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use swarmpost_base::MessageId;
 use swarmpost_wire::mail::{Item, ItemId, ItemKind, Lane, Tag};
 
-use super::{Fault, Ledger, Slot};
+use super::{Fault, Ledger, Returned, Slot};
 use crate::command::{LANES, Mail};
 use crate::custody::Custody;
 use crate::locks::Recovery;
@@ -12,6 +14,17 @@ use crate::locks::Recovery;
 impl Ledger {
     pub fn custody(&self) -> Option<&Custody> {
         self.header.custody.as_ref()
+    }
+
+    pub(super) fn take_custody(&mut self, index: u64, custody: Custody) {
+        // No log may hand over what an epoch lost that is no longer listed.
+        let since = custody.epochs.listed().iter().map(|epoch| epoch.kept.index()).min().unwrap_or(u64::MAX);
+        Arc::make_mut(&mut self.returned).retain(index, |back| back > since);
+        self.header.custody = Some(custody);
+    }
+
+    pub fn returned(&self) -> &Returned {
+        &self.returned
     }
 
     pub fn recovery(&self) -> &Recovery {
@@ -48,6 +61,7 @@ impl Ledger {
             return;
         }
         self.header.records_through = (future_term, index - 1);
+        Arc::make_mut(&mut self.returned).retain(index, |back| back < index);
         for lane in LANES {
             self.header.expired[lane] = self.header.expired[lane].min(index - 1);
         }

@@ -8,7 +8,7 @@ use swarmpost_wire::mail::Lane;
 use super::heads::{self, HeadCopy};
 use super::image::{Rescued, rescued_head};
 use super::keys::{self, Generation};
-use super::{Fault, Header, Ids, Ledger, Mailbox, Saved, Slot, Table};
+use super::{Fault, Header, Ids, Ledger, Mailbox, Returned, Saved, Slot, Table};
 use crate::command::LANES;
 use crate::index::{BLOCK_BYTES, Index, Row};
 
@@ -22,6 +22,8 @@ pub struct Batch {
     mailboxes: Vec<(u32, Mailbox)>,
     ids: Arc<Ids>,
     rescued: Rescued,
+    /// If it has changed.
+    returned: Option<Arc<Returned>>,
 }
 
 impl Batch {
@@ -90,7 +92,8 @@ impl Batch {
             .ids
             .iter()
             .map(move |(&(place, item), at)| (generation.id_key(place, item), codec::encode(at)));
-        [header].into_iter().chain(spacer).chain(counters).chain(slots).chain(ids)
+        let returned = self.returned.as_deref().map(|all| (generation.returned_key(), codec::encode(all)));
+        [header].into_iter().chain(spacer).chain(counters).chain(slots).chain(ids).chain(returned)
     }
 }
 
@@ -157,7 +160,9 @@ impl Ledger {
         index.scan(&from[..]..=&through[..], &mut |_, value| {
             decode_mailbox(value).map(|mailbox| mailboxes.push(mailbox)).is_some()
         })?;
+        let returned = index.get(&generation.returned_key())?.map(|row| codec::decode(&row)).transpose()?;
         let mut ledger = Self::new(index, generation, header, mailboxes);
+        ledger.returned = Arc::new(returned.unwrap_or_default());
         if tally(&ledger.mailboxes) != ledger.header.tally {
             return Err(Fault::Mismatch);
         }
@@ -179,6 +184,10 @@ impl Ledger {
         self.saved == Some(Saved(self.applied()))
     }
 
+    pub(super) fn has_unsaved_returns(&self) -> bool {
+        self.returned.has_changed_since(self.saved.map_or(0, |saved| saved.0))
+    }
+
     /// Starts a batch. Until [`Ledger::batch_written`], memory keeps it all, and the next batch would repeat it.
     pub fn batch(&mut self) -> (Batch, Saved) {
         Arc::make_mut(&mut self.saving_ids).append(&mut self.recent_ids);
@@ -189,7 +198,9 @@ impl Ledger {
             .filter_map(|(place, mailbox)| mem::take(&mut mailbox.changed).then(|| (place, mailbox.clone())))
             .collect();
         let (generation, header, ids) = (self.generation, self.header.clone(), self.saving_ids.clone());
-        (Batch { generation, header, mailboxes, ids, rescued: self.rescued.clone() }, Saved(self.applied()))
+        let (rescued, returned) =
+            (self.rescued.clone(), self.has_unsaved_returns().then(|| self.returned.clone()));
+        (Batch { generation, header, mailboxes, ids, rescued, returned }, Saved(self.applied()))
     }
 
     /// Frees what the index now holds.

@@ -1,12 +1,14 @@
 //! What must outlive the entries that it replaces. It may be newer than they are, since replaying cannot lower it.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 use swarmpost_base::MailboxId;
 use swarmpost_base::codec::{self, DecodeError};
 use swarmpost_map::{decode_with_tail, encode_with_tail};
 
 use super::mailbox::Lapses;
-use super::{Lease, Mailbox};
+use super::{Lease, Mailbox, Returned};
 use crate::clock::ShardTime;
 use crate::command::{Lanes, Rules};
 use crate::custody::Custody;
@@ -16,6 +18,8 @@ use crate::locks::Recovery;
 const VERSION: u8 = 3;
 /// Once a shard has had a loss, its [`Recovery`] follows those.
 const VERSION_WITH_RECOVERY: u8 = 5;
+/// Once lost mail has come back, the list of that follows too.
+const VERSION_WITH_RETURNED: u8 = 6;
 const VERSION_WITHOUT_LAPSES: u8 = 2;
 
 #[derive(Default, Serialize, Deserialize)]
@@ -30,6 +34,8 @@ pub struct Snapshot {
     pub custody: Option<Custody>,
     #[serde(skip)]
     pub recovery: Recovery,
+    #[serde(skip)]
+    pub returned: Arc<Returned>,
 }
 
 /// What is left of a mailbox without its items.
@@ -51,11 +57,13 @@ impl Snapshot {
     pub fn encode(&self) -> Vec<u8> {
         let lapses = self.mailboxes.iter().map(|mailbox| &mailbox.lapses).enumerate();
         let lapses = Vec::from_iter(lapses.filter(|(_, lapses)| !lapses.is_empty()));
-        match self.recovery == Recovery::default() {
-            true => encode_with_tail(VERSION, &(self, lapses), &self.custody),
-            false => {
-                codec::encode_versioned(VERSION_WITH_RECOVERY, &(self, lapses, &self.custody, &self.recovery))
-            }
+        if !self.returned.is_empty() {
+            let all = (self, lapses, &self.custody, &self.recovery, &*self.returned);
+            codec::encode_versioned(VERSION_WITH_RETURNED, &all)
+        } else if self.recovery != Recovery::default() {
+            codec::encode_versioned(VERSION_WITH_RECOVERY, &(self, lapses, &self.custody, &self.recovery))
+        } else {
+            encode_with_tail(VERSION, &(self, lapses), &self.custody)
         }
     }
 
@@ -71,15 +79,16 @@ impl Snapshot {
             }
             [VERSION_WITHOUT_LAPSES, rest @ ..] => codec::decode(rest),
             _ => {
-                let ((body, custody), recovery) = match bytes[0] {
-                    VERSION_WITH_RECOVERY => codec::decode(&bytes[1..])?,
-                    _ => (decode_with_tail(VERSION, bytes)?, Recovery::default()),
+                let (((body, custody), recovery), returned) = match bytes[0] {
+                    VERSION_WITH_RETURNED => codec::decode(&bytes[1..])?,
+                    VERSION_WITH_RECOVERY => (codec::decode(&bytes[1..])?, Returned::default()),
+                    _ => ((decode_with_tail(VERSION, bytes)?, Recovery::default()), Returned::default()),
                 };
                 let (mut snapshot, all): (Self, Vec<(usize, Lapses)>) = body;
                 for (place, lapses) in all {
                     snapshot.mailboxes.get_mut(place).ok_or(DecodeError::Malformed)?.lapses = lapses;
                 }
-                Ok(Self { custody, recovery, ..snapshot })
+                Ok(Self { custody, recovery, returned: Arc::new(returned), ..snapshot })
             }
         }
     }

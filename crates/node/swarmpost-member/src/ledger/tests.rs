@@ -84,6 +84,28 @@ fn a_saved_ledger_comes_back_whole() {
 }
 
 #[test]
+fn mail_that_came_back_is_known_after_a_restart_a_snapshot_and_an_image() {
+    let (folder, print) = (tempfile::tempdir().unwrap(), Print::of(&MAILBOX, name(7).id));
+    let mut ledger = filled(folder.path());
+    append(&mut ledger, &Command::Returned(vec![(print, 8)])).unwrap();
+    assert!(ledger.checkpoint().is_none(), "a checkpoint would pass over it");
+    save(&mut ledger);
+    append(&mut ledger, &mail(3001)).unwrap();
+    assert!(ledger.checkpoint().is_some());
+    save(&mut ledger);
+    let (index, next) = (ledger.index.clone(), Generation(2));
+    for again in [
+        Ledger::load(index.clone(), GENERATION),
+        Ledger::from_snapshot(index.clone(), next, (1, 1), &ledger.snapshot()),
+        Ledger::from_image(index, next, ledger.image(Vec::new())().unwrap()),
+    ] {
+        assert_eq!(again.unwrap().returned().index_of(print), Some(8));
+    }
+    append(&mut ledger, &Command::Custody(Box::default())).unwrap();
+    assert!(ledger.returned().is_empty(), "no listed epoch has lost it");
+}
+
+#[test]
 fn a_batch_that_failed_is_covered_by_the_next() {
     let folder = tempfile::tempdir().unwrap();
     let mut ledger = filled(folder.path());

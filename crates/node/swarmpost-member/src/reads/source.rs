@@ -173,8 +173,10 @@ impl Source<'_> {
 
     /// The number of the oldest record whose posts the mailbox holds, or may yet be handed.
     pub fn oldest_record(&self) -> Result<u32, Failure> {
-        let is_open =
-            self.ledger.custody().is_some_and(|it| it.epochs.awaits_hand_over(self.ledger.expired().main));
+        let is_open = self
+            .ledger
+            .custody()
+            .is_some_and(|it| it.epochs.awaits_hand_over(swarmpost_map::Date::of(self.now.wall)));
         let awaited = oldest_awaited_record(self.ledger.held(self.mailbox), is_open);
         let oldest = self.ledger.gone(self.mailbox, Lane::Main) + 1;
         if oldest > self.ledger.last(self.mailbox, Lane::Main) {

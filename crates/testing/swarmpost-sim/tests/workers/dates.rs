@@ -214,6 +214,31 @@ fn a_member_that_missed_forty_cold_starts_and_a_fire_revives_nothing() {
 }
 
 #[test]
+fn a_member_that_returns_many_retentions_late_hands_over_just_the_mail_that_has_not_come_back() {
+    let (mut world, sender, reader) = pair(44);
+    let absent = writer(&mut world);
+    let [resent, only_there] = [sender, absent].map(|sender| {
+        let id = text(&mut world, sender, reader);
+        finish(&mut world, sender);
+        world.set_online(sender, false);
+        id
+    });
+    world.run(3 * SECOND);
+    let away = world.network().map.members(shard_of(&world, world.address(reader)))[0];
+    burn_without(&mut world, reader, away, SECOND);
+    world.set_online(sender, true);
+    finish(&mut world, sender);
+    assert_eq!(waiting(&mut world, reader), [resent].into());
+    world.run(3 * RETENTION);
+    let others = world.network().map.members(shard_of(&world, world.address(reader))).to_vec();
+    stop_for(&mut world, &others, SECOND);
+    assert_eq!(waiting(&mut world, reader), [].into());
+    world.start(away);
+    world.run(30 * SECOND);
+    assert_eq!(waiting(&mut world, reader), [only_there].into());
+}
+
+#[test]
 fn dropped_mail_that_goes_again_keeps_no_new_mail_out() {
     let policy = Policy { mailbox_bytes_max: 300_000, ..Policy::default() };
     let (mut world, sender, reader) = pair_in(43, Layout { policy, ..Layout::default() });
