@@ -824,6 +824,7 @@ The older bugs above are not counted. Fixes caused 79 of the new ones: N2061, N2
 - [N4265: the first sync after an upgrade and a loss never ended](N4265-first-sync-after-upgrade-and-loss-hangs.md)
 - [N4266: `group list` showed a queued leave as "you left"](N4266-queued-leave-listed-as-done.md)
 - [N4268: a deputy's timer from 0.6.0 is shown as in force, and is not](N4268-deputys-timer-waits-after-the-upgrade.md)
+- [N4320: a mailbox with a lock could not be emptied while a file was held back](N4320-drop-refused-behind-a-held-file.md)
 
 ## Without a number
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use swarmpost_base::{MailboxId, Moment};
-use swarmpost_mail::social::TaskName;
+use swarmpost_mail::social::{Access, TaskName};
 use swarmpost_mail::{DropPoint, Error, Result, Tx};
 use swarmpost_wire::link::Priority;
 use swarmpost_wire::mail::{Cursor, Fetch, Op, Refusal, Reply, Request};
@@ -118,7 +118,10 @@ impl Dropper {
             self.stage = Stage::Dropping { gone, point: Some(DropPoint { cursor: last, ..point }) };
             (Op::Drop { through: point.through.min(last.number), cursor: last }, Priority::Text)
         };
-        let signer = tx.drop_key()?;
+        // Under a lock the phrase drops mail, but reads only a revoked mailbox.
+        let is_read_key = matches!(self.stage, Stage::Looking) && tx.access()? != Access::Revoked;
+        let reader = tx.incoming().mailbox(&mailbox)?.filter(|_| is_read_key);
+        let signer = reader.map_or_else(|| tx.drop_key(), |reader| Ok(reader.key))?;
         let (request, key) = (Request { mailbox, op }, Some(&signer));
         let ask = Ask { owner: Owner::Dropper, request, key, priority, aim: Aim::Leader, spare: true };
         self.exchange.ask(network, now, ask);

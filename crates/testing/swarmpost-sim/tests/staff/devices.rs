@@ -280,3 +280,18 @@ fn devices_that_write_the_list_at_once_wait_no_longer_than_one_would() {
         devices.iter().all(|device| world.engine(*device).is_fetched().unwrap())
     });
 }
+
+#[test]
+fn staff_drop_their_mail_up_to_a_file_that_they_have_not_fetched() {
+    let (mut org, [amina, bosco]) = Org::of(340, 1);
+    let (to, mut data) = (org.world.address(amina).0, vec![0; 200_000]);
+    rand::Rng::fill_bytes(org.world.random(), &mut data);
+    org.world.command(amina, |tx| tx.set_low_data(true)).unwrap();
+    org.write(bosco, to, "the survey follows");
+    org.world.command(bosco, |tx| tx.post(&to, Message::file("survey", data), None)).unwrap();
+    org.settle(&[bosco]);
+    org.world.sync(&[amina]);
+    org.world.with_engine(amina, |engine, _| engine.drop_fetched());
+    org.world.wait_for("a drop", PATIENCE, |world| world.engine(amina).is_dropped().unwrap());
+    assert_eq!(org.world.look(amina, |tx| tx.last_drop()).kept, 1);
+}
