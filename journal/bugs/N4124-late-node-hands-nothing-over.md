@@ -6,7 +6,8 @@ Status: fixed
 
 **Cause.** A shard forgets an ID with its mail, so a late hand-over could bring back mail that had already come back and expired. [The rule of one date](../decisions/storage/one-date.md#hand-over) therefore ended hand-over once the first mail that came back has expired. 0.6.0 handed over however late, and revived expired mail.
 
-**Fix.** A shard remembers the heads that came back, and a hand-over leaves out only those that have since expired. Where the shard cannot know, it takes the mail: after a second loss, past a million heads, or after a loss in 0.6.0. Mail that comes twice is hidden by its reader's device, and mail that never comes is lost.
+**Fix.** A shard remembers the heads that came back, and a hand-over leaves out only those that have since expired. Past a million heads, and after a loss in 0.6.0, the shard cannot know, and takes the mail. Its reader's device hides what comes twice.
+The first version did the same after a second loss, and failed `a_second_loss_revives_no_mail_…`. There the earlier rule stays.
 
 | where to keep them | outcome, on paper unless said |
 |---|---|

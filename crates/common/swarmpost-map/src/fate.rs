@@ -84,14 +84,21 @@ impl Epochs {
 
     /// Whether a log that has `expired` so far still takes mail that epoch `lost_in` lacked.
     ///
-    /// A sender repeats mail that `may_be_unsaved` as any other, so the shard cannot know that it has come back. Such mail is
-    /// taken only until the first mail from after its loss has expired.
+    /// The log remembers what has come back and expired, unless a later loss took that memory too. A sender repeats mail that
+    /// `may_be_unsaved` as any other, so such mail is taken only until the first from after its loss has expired.
     pub fn takes_hand_over(&self, lost_in: EpochName, may_be_unsaved: bool, expired: u64) -> bool {
         let Some(place) = self.listed.iter().position(|epoch| epoch.name == lost_in) else { return false };
-        let is_outlived = |place: usize| {
-            has_expired(self.listed[place].kept.index() + 1, &self.listed[place + 1..], expired)
+        let may_revive = |place: usize| {
+            let (epoch, later) = (&self.listed[place], &self.listed[place + 1..]);
+            if may_be_unsaved {
+                return has_expired(epoch.kept.index() + 1, later, expired);
+            }
+            let first_back = epoch.start.map_or(Some(epoch.kept.index() + 1), |start| start.first_back);
+            let forgetful =
+                later.iter().rposition(|it| it.start.is_some_and(|start| it.kept.index() < start.expired));
+            first_back.zip(forgetful).is_some_and(|(index, last)| has_expired(index, &later[..=last], 0))
         };
-        !may_be_unsaved || !(place..self.listed.len()).any(is_outlived)
+        !(place..self.listed.len()).any(may_revive)
     }
 
     /// Whether a member could still hand over what the last loss took, so that groups should keep their old keys.
@@ -198,16 +205,18 @@ mod tests {
     }
 
     #[test]
-    fn only_mail_that_may_be_unsaved_has_a_last_day_for_its_hand_over() {
+    fn a_hand_over_is_possible_while_the_log_knows_what_came_back_and_expired() {
         let (mut epochs, lost_in) = (Epochs::default(), EpochName([1; 4]));
         epochs.begin(epoch(1, 10, 0, Start::default()), RETENTION);
         assert!(!epochs.note_back(10) && epochs.note_back(30) && !epochs.note_back(31));
         assert!(epochs.takes_hand_over(lost_in, false, u64::MAX));
         assert!(!epochs.takes_hand_over(EpochName([9; 4]), false, 0));
         assert_eq!([10, 11].map(|expired| epochs.takes_hand_over(lost_in, true, expired)), [true, false]);
-        let mut burnt = epochs.clone();
-        burnt.begin(epoch(2, 0, 20, Start { expired: 11, ..Start::default() }), RETENTION);
-        assert!(!burnt.takes_hand_over(lost_in, true, 0));
+        for (kept, expired, is_taken) in [(0, 29, true), (0, 30, false), (40, 30, true)] {
+            let mut later = epochs.clone();
+            later.begin(epoch(2, kept, 20, Start { expired, ..Start::default() }), RETENTION);
+            assert_eq!(later.takes_hand_over(lost_in, false, 99), is_taken);
+        }
     }
 
     #[test]

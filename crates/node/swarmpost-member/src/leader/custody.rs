@@ -171,7 +171,8 @@ impl Desk<'_> {
         let Some(first) = heads.iter().map(|(_, index)| *index).min() else { return };
         // The mail is stored, so nothing may be refused now.
         self.propose(&Command::Returned(heads)).ok();
-        if let Some(mut custody) = self.custody().filter(|it| it.epochs.first_back().is_none()).cloned()
+        if let Some(mut custody) =
+            self.custody().filter(|it| it.epochs.first_back().is_none_or(|noted| first < noted)).cloned()
             && custody.epochs.note_back(first)
         {
             self.propose(&Command::Custody(Box::new(custody))).ok();
