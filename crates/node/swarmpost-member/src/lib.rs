@@ -19,6 +19,7 @@ mod checked;
 mod checkpoints;
 mod circuit;
 mod clock;
+#[allow(missing_docs)]
 mod command;
 mod custody;
 mod errands;
@@ -46,3 +47,9 @@ mod transfers;
 
 pub use index::{FjallIndex, Index, MemoryIndex, Obsolete, Row};
 pub use member::Member;
+// For tools that write or check logs while their node is stopped.
+#[doc(hidden)]
+pub use {
+    clock::ShardTime,
+    command::{Command, Mail, Parts},
+};

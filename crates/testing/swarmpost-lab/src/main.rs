@@ -19,6 +19,7 @@ mod rehearsal;
 mod run;
 mod scenario;
 mod starving;
+mod stock;
 mod unreachable;
 mod workers;
 

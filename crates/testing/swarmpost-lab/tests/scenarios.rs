@@ -66,6 +66,18 @@ fn children(run: &Child) -> Vec<PathBuf> {
 }
 
 #[test]
+fn old_mail_that_was_written_into_the_logs_is_served_expires_and_is_copied_whole() {
+    let (_turn, out) = (take_turn(), tempfile::tempdir().unwrap());
+    assert_passed(&run("stocked", out.path()).output().unwrap());
+    let notes = report(out.path())["notes"].to_string();
+    assert!(notes.contains("messages were read through onions"), "{notes}");
+    assert!(
+        notes.contains("the stock's 28 copies") && notes.contains("the fewest whole copies: 7"),
+        "{notes}"
+    );
+}
+
+#[test]
 fn smoke_passes_and_its_history_fails_once_a_message_is_taken_out() {
     let (_turn, out) = (take_turn(), tempfile::tempdir().unwrap());
     assert_passed(&run("smoke", out.path()).output().unwrap());

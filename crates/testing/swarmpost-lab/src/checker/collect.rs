@@ -19,7 +19,7 @@ use tokio::{
 };
 
 use super::protocol::{Fact, Hello, Outage, Party, Stage, Tally, read_frame, write_frame};
-use crate::run::Context;
+use crate::{run::Context, stock::Copies};
 
 const TALLY_PERIOD: Duration = Duration::from_secs(1);
 const GUARDS_LISTED: usize = 256;
@@ -34,6 +34,7 @@ pub struct Collector {
     /// Facts received from each boot of each process.
     received: HashMap<u64, u64>,
     pub outages: Vec<Outage>,
+    stock: Copies,
     pub paths: Vec<(String, MailboxId, swarmpost_map::Duty, [NodeId; 3], f64)>,
     pub tally: watch::Sender<Tally>,
 }
@@ -56,6 +57,7 @@ impl Collector {
             parties: BTreeMap::new(),
             received: HashMap::new(),
             outages: Vec::new(),
+            stock: Copies::default(),
             paths: Vec::new(),
             tally: watch::Sender::default(),
         };
@@ -86,7 +88,7 @@ impl Collector {
                 }
             })
             .collect();
-        lost.iter().for_each(|record| self.record(record));
+        lost.iter().chain(&self.stock.verdict()).for_each(|record| self.record(record));
         self.closed = true;
         self.failure.take().map_or_else(|| self.history.flush(), Err)
     }
@@ -140,6 +142,14 @@ impl Collector {
             }
             Fact::Died(process) => self.progress(Party { process, ..party }).heard = None,
             Fact::Outage(outage) => self.outages.push(outage),
+            Fact::Stocked(start) => {
+                if let Some(text) = self.stock.note_start(start) {
+                    // At once, since a large run is then better ended.
+                    eprintln!("{text}");
+                    self.record(&Record::Problem { text });
+                }
+            }
+            Fact::Audited(copy) => self.stock.note_audited(copy),
             Fact::Path { client, mailbox, duty, hops, start } => {
                 self.paths.push((client, mailbox, duty, hops, start))
             }

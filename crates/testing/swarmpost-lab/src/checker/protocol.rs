@@ -29,6 +29,10 @@ pub struct Hello {
 /// The points that all processes pass together, in order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Stage {
+    /// The new network has nothing left to write, so that its logs can be given their stock.
+    Quiet,
+    /// Every log has that.
+    Stocked,
     /// The network serves.
     Serving,
     /// Every group has its record.
@@ -71,6 +75,8 @@ pub enum Fact {
     /// One of them has died.
     Died(usize),
     Outage(Outage),
+    Stocked(crate::stock::Start),
+    Audited(crate::stock::Audited),
     /// Only the checker knows who has held each shard, so it writes these lines.
     Path {
         client: String,

@@ -9,6 +9,8 @@ mod trial;
 
 use anyhow::Result;
 
+pub use trial::is_calm;
+
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Fill a swarm, and compare it with an empty one. Then restart a member, and fill a new one under load

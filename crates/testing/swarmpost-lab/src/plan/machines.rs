@@ -18,6 +18,7 @@ pub struct Machines {
     first_port: u16,
     pub checker: usize,
     directory: Vec<usize>,
+    relays: Vec<usize>,
     nodes: Vec<usize>,
     pub workers: Vec<usize>,
 }
@@ -43,6 +44,7 @@ impl Machines {
                     first_port,
                     checker: 0,
                     directory: vec![0],
+                    relays: vec![0],
                     nodes: vec![0],
                     workers: vec![0],
                 });
@@ -51,10 +53,10 @@ impl Machines {
         bail!("found no {} free ports in a row", nodes + 1)
     }
 
-    /// Reads one line for each machine: its name or address, then any of `check`, `directory`, `nodes` and `workers`.
+    /// Reads one line for each machine: its name or address, then any of `check`, `directory`, `relays`, `nodes` and `workers`.
     pub fn parse(text: &str, first_port: u16) -> Result<Self> {
-        let (mut addresses, mut check, mut directory, mut nodes, mut workers) =
-            <(Vec<_>, Vec<_>, Vec<_>, Vec<_>, Vec<_>)>::default();
+        let (mut addresses, mut check, mut directory, mut relays, mut nodes, mut workers) =
+            <(Vec<_>, Vec<_>, Vec<_>, Vec<_>, Vec<_>, Vec<_>)>::default();
         for line in text.lines().map(|line| line.split('#').next().unwrap_or_default()) {
             let mut words = line.split_whitespace();
             let Some(name) = words.next() else { continue };
@@ -62,9 +64,10 @@ impl Machines {
                 match duty {
                     "check" => &mut check,
                     "directory" => &mut directory,
+                    "relays" => &mut relays,
                     "nodes" => &mut nodes,
                     "workers" => &mut workers,
-                    _ => bail!("{duty:?} is not check, directory, nodes or workers"),
+                    _ => bail!("{duty:?} is not check, directory, relays, nodes or workers"),
                 }
                 .push(addresses.len());
             }
@@ -85,7 +88,7 @@ impl Machines {
         if directory.is_empty() {
             directory.clone_from(&nodes);
         }
-        Ok(Self { addresses, first_port, checker: check[0], directory, nodes, workers })
+        Ok(Self { addresses, first_port, checker: check[0], directory, relays, nodes, workers })
     }
 
     pub fn count(&self) -> usize {
@@ -106,6 +109,7 @@ impl Machines {
         let place = |(index, node): (usize, &super::PlannedNode)| {
             let machine = match node.role {
                 NodeRole::Directory => self.directory[index % self.directory.len()],
+                NodeRole::Relay if !self.relays.is_empty() => self.relays[node.host % self.relays.len()],
                 NodeRole::Relay | NodeRole::Storage => self.nodes[node.host % self.nodes.len()],
             };
             last_ports[machine] =

@@ -47,7 +47,7 @@ impl NodeFolder {
         self.path.join("node.log")
     }
 
-    fn data(&self) -> PathBuf {
+    pub fn data(&self) -> PathBuf {
         self.path.join("data")
     }
 

@@ -6,6 +6,7 @@ mod machine;
 mod node;
 mod operator;
 mod privacy;
+mod stocking;
 
 use std::{fs, path::PathBuf, rc::Rc, time::Duration};
 
@@ -54,7 +55,7 @@ pub struct Arguments {
 #[derive(clap::Args)]
 #[command(next_help_heading = "On several machines")]
 struct Spread {
-    /// One line for each machine: its name or address, then any of check, directory, nodes and workers
+    /// One line for each machine: its name or address, then any of check, directory, relays, nodes and workers
     #[arg(long, value_name = "FILE", requires_all = ["index", "start"])]
     machines: Option<PathBuf>,
     /// This machine's line in that file, from 0

@@ -2,7 +2,7 @@
 
 use std::{cell::RefCell, io, rc::Rc, sync::Arc, time::Duration};
 
-use anyhow::{Result, bail};
+use anyhow::{Context as _, Result, bail};
 use swarmpost_base::SigningKey;
 use swarmpost_directory::admin::{self, AdminError, Request, Response};
 use swarmpost_map::{Contact, Genesis, Network};
@@ -104,6 +104,26 @@ impl Operator {
             }
             sleep(RETRY_WAIT).await;
         }
+    }
+
+    /// Waits until nothing moves, every copy is current, and every shard has the leader that the map prefers.
+    pub async fn wait_until_calm(&self, limit: Duration) -> Result<()> {
+        let is_calm = |status: &admin::Status| {
+            let map = &self.network().map;
+            let is_led = |it: &admin::ShardStatus| {
+                it.leader == map.shards.get(it.shard.0 as usize).map(|it| it.leader)
+            };
+            crate::cost::is_calm(status) && status.shards.iter().all(is_led)
+        };
+        let waiting = async {
+            while !matches!(self.ask(&Request::Status).await, Ok(Response::Status(status)) if is_calm(&status))
+            {
+                sleep(RETRY_WAIT * 5).await;
+            }
+        };
+        timeout(limit, waiting)
+            .await
+            .with_context(|| format!("the network is not calm after {} s", limit.as_secs()))
     }
 
     /// Returns whether the workers' map has stopped changing. A swarm that restarts all at once begins an epoch in each shard.

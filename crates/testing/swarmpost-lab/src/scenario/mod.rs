@@ -27,6 +27,7 @@ pub struct Scenario {
     pub workers: Vec<Class>,
     #[serde(default)]
     pub traffic: Traffic,
+    pub stock: Option<StockSpec>,
     #[serde(default)]
     pub groups: Vec<GroupSpec>,
     #[serde(default)]
@@ -110,6 +111,15 @@ impl FleetSpec {
         let for_sites = self.sites.unwrap_or(0) * swarmpost_map::Duty::ALL.len();
         swarmpost_base::limits::RELAY_HOSTS_MIN.max(for_sites).saturating_sub(self.relay_hosts())
     }
+}
+
+/// The old mail that is on the disks when the run begins.
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct StockSpec {
+    /// Before replication.
+    pub gigabytes: f64,
+    pub mailboxes: usize,
 }
 
 /// One `[[workers]]` table.

@@ -19,6 +19,16 @@ impl Scenario {
         period("duration", self.duration)?;
         self.validate_fleet().context("in [fleet]")?;
         self.validate_traffic().context("in [traffic]")?;
+        if let Some(stock) = self.stock {
+            ensure!(
+                (0.001..=1e6).contains(&stock.gigabytes),
+                "in [stock]: `gigabytes` must be from 0.001 to a million"
+            );
+            ensure!(
+                stock.mailboxes <= WORKERS_MAX,
+                "in [stock]: there may be at most {WORKERS_MAX} `mailboxes`"
+            );
+        }
         for (place, class) in self.workers.iter().enumerate() {
             ensure!(
                 self.workers[..place].iter().all(|other| other.name != class.name),

@@ -23,7 +23,7 @@ use swarmpost_map::{Duty, Map, Pass};
 use swarmpost_onion::{Hop, Path};
 use swarmpost_wire::{
     link::{Down, Hello, LinkId, StreamId},
-    mail::{Reply, Request},
+    mail::{Op, Reply, Request},
 };
 use tokio::{
     runtime::{self, Runtime},
@@ -130,6 +130,7 @@ impl Courier {
         let (listener, mut heard) = mpsc::unbounded_channel();
         lock(&listeners).as_mut().context("the link has ended")?.insert(stream, listener);
         link.open(stream, onion);
+        let wants_one = matches!(&request.op, Op::Fetch(fetch) if fetch.limit == Some(1));
         let answer = async {
             let mut replies = Vec::new();
             loop {
@@ -139,8 +140,12 @@ impl Courier {
                     _ => continue,
                 }
                 match replies.last() {
-                    Some(Reply::Sent { rest: None, .. } | Reply::RecordPut) => return Ok(replies),
-                    Some(Reply::Page(page)) if page.end => return Ok(replies),
+                    Some(Reply::Sent { rest: None, .. } | Reply::RecordPut | Reply::Part { .. }) => {
+                        return Ok(replies);
+                    }
+                    Some(Reply::Page(page)) if page.end || wants_one && !page.items.is_empty() => {
+                        return Ok(replies);
+                    }
                     Some(Reply::Record(page)) if page.end => return Ok(replies),
                     Some(Reply::Page(_) | Reply::Record(_)) | None => {}
                     Some(other) => bail!("{other:?}"),

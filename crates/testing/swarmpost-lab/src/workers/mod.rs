@@ -34,7 +34,7 @@ use crate::{
     plan::{Correspondence, Mailbox},
     run::{Brief, Context},
 };
-use courier::Depot;
+pub use courier::{Courier, Depot};
 use groups::Groups;
 use witness::Witness;
 use worker::Worker;
