@@ -825,6 +825,7 @@ The older bugs above are not counted. Fixes caused 79 of the new ones: N2061, N2
 - [N4266: `group list` showed a queued leave as "you left"](N4266-queued-leave-listed-as-done.md)
 - [N4268: a deputy's timer from 0.6.0 is shown as in force, and is not](N4268-deputys-timer-waits-after-the-upgrade.md)
 - [N4320: a mailbox with a lock could not be emptied while a file was held back](N4320-drop-refused-behind-a-held-file.md)
+- [N4300: a registrar's spare device called a book whole that lacked a revocation](N4300-spare-registrar-vouches-for-the-book.md)
 
 ## Without a number
 

@@ -1,13 +1,13 @@
-"""A caller whose mailbox is full is told so, or at least that their board may lack answers.
+"""A caller whose mailbox is full still gets a call for help, and is told of the mailbox.
 
-docs/coordinator/roll-call.md: "A board that may lack answers says so". The caller has fetched everything, which frees no quota.
+docs/coordinator/roll-call.md: "A full mailbox". The caller has fetched everything, which frees no quota.
 Control: the same mail, under the usual quota.
 """
 
 import json
 import os
 
-from local_network import CONTROL, ROOT, Worker, group, need, run, up, verdict
+from local_network import CONTROL, ROOT, Worker, group, run, up, verdict
 
 QUOTA = 1_000_000
 up()
@@ -29,13 +29,12 @@ caller("fetch").must()
 caller("roll-call", "start", "team", "Are you safe?", "--wait").must()
 hurt("fetch").must()
 answer = hurt("roll-call", "need-help", "--note", "Two of us are hurt", "--wait", "--timeout", 8)
-need(answer.code == (0 if CONTROL else 3), f"the answer exited with {answer.code}")
 
 commands = ["fetch"], ["sync"], ["status"], ["needs"], ["doctor"], ["roll-call", "board"]
 said = [run("--home", caller.home, *words) for words in commands]
 told = [words[0] for words, result in zip(commands, said, strict=True) if " full" in result.out + result.err]
 board = caller("roll-call", "board").must().lines("board")[0]
 verdict(
-    bool(board["counts"]["needs_help"] or board["incomplete"] or told),
-    f"the board counts {json.dumps(board['counts'])}, incomplete: {board['incomplete']}; commands that say full: {told}",
+    answer.code == 0 and board["counts"]["needs_help"] == 1 and bool(told) != CONTROL,
+    f"the answer exited with {answer.code}; the board counts {json.dumps(board['counts'])}; commands that say full: {told}",
 )

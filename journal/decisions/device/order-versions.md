@@ -29,7 +29,23 @@ Most losers were ruled out by argument, and not built.
 | The formats | **New variants behind the old first bytes.** An option and a boolean are both enums of two variants to the codec | New tables and a migration, and a second reader for backups and copies |
 | A full mailbox | **A reserve of 1/128 for short heads, and each page says what room is left** | Marking calls for help for the swarm, which shows who is in danger. Dropping mail unasked, which takes it from other devices. A mailbox for each call, which would end the sharing of a quota, but needs its own reader, custody and lock |
 
-The reserve is 31 MB by default, which is a receipt and an answer of 256 bytes from each of 60,000 people. It is finite, so the promise rests on the other half: a board says when answers may have been refused.
+The reserve is 31 MB by default, which is a receipt and an answer of 256 bytes from each of 60,000 people. It is finite, and any short mail fills it, so at first the promise held only in part: the board said that answers may have been refused, and the call for help did not come.
+
+### Past the reserve
+
+While a swarm cannot tell an answer from other mail, other mail can fill whatever room answers have. So the swarm must be told something. These were weighed by reasoning.
+
+| option | verdict |
+|---|---|
+| A larger reserve | The same fault, later |
+| Marking every answer | Every caller's swarm learns of every roll call |
+| Marking only calls for help | It shows the swarm that somebody is in danger |
+| **Marking any answer, once it has been refused** | The swarm learns of the roll call only if the mailbox is full, and never what an answer says. It costs that answer one round trip |
+| A bound on the mailbox's bytes, some way above the reserve | A mailbox can be far over its quota, after a loss or once the operator has lowered it |
+| **A bound on marked mail alone, in the leader's memory** | No other mail counts, and no stored format changes. A new leader starts the count again |
+
+An altered program can mark anything of up to 1,280 bytes. It so gets 250 MiB a day past a quota, which is what it already had for parts that no head claims. If it uses that up, the board still says so.
+An answer that goes again after a loss is not marked, and waits for room. That board already says that it is incomplete.
 
 ## Costs
 

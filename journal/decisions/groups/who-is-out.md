@@ -54,6 +54,17 @@ For the same reason `network books add` now only makes room: a mistyped ID would
 
 Mirrors could also have called a book whole that lacked its last revocation, since a swarm waits for a mirror only when a record's keys change. The book's unused posting key now follows from its open shelf.
 
+## A registrar that is behind
+The mark needs no command, so a registrar's spare device gave it for a book that lacked its other device's revocation ([N4300](../../bugs/N4300-spare-registrar-vouches-for-the-book.md)). It now first reads the lock of everybody on its staff.
+
+| option | verdict |
+|---|---|
+| Wait for the registrar's other devices | One of them may be gone for good, and every post would wait with it |
+| Ask a person, as `group vouch` does | At the spare device they know no more than it does |
+| Compare the book with `all-staff` | One read, but a loss that takes the book's mirrors has usually taken that record too |
+| Read the locks only if another device is known | The list that would say so can be lost with the book |
+| **Read every active holder's lock** | The directory keeps the locks that shut somebody out, so they outlive the loss of every swarm |
+
 ## Urgent posts
 They get no exception. A call for help that reaches the person it is about may be worse than one that is late, and only its author knows. The post shows as refused as soon as the book is late, after 2 s and six round trips, and the page then asks.
 Direct mail and answers to roll calls never wait. Nor do a registrar's posts to its own groups, unless one has a guest and the map names another book.

@@ -19,6 +19,8 @@ pub const SKIP_THROUGH: Extra<u64> = Extra::new(17);
 pub const PART_ENDS: Extra<Vec<Option<u16>>> = Extra::new(24);
 /// With a page, once that is not [`Room::Enough`]: [`Page::room`].
 pub const ROOM: Extra<Room> = Extra::new(26);
+/// With a send that has met [`Refusal::MailboxFull`]: it is the answer to a roll call, which no quota keeps out.
+pub const ANSWER: Extra<()> = Extra::new(40);
 
 /// One onion's request. It names one mailbox.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -504,8 +506,7 @@ pub struct Page {
     pub handed_over: Vec<u64>,
 }
 
-/// How a mailbox stands to its quota. Past that it has a reserve for short messages, such as calls for help. The
-/// variants' names are their JSON.
+/// How a mailbox stands to its quota. Past that it has a reserve for short messages. The variants' names are their JSON.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Room {
@@ -516,7 +517,7 @@ pub enum Room {
     Little,
     /// Only short messages are taken.
     OnlyShort,
-    /// Even those may be refused.
+    /// Even those may be refused, unless they are marked as an [`ANSWER`].
     Exhausted,
 }
 
@@ -524,7 +525,7 @@ impl Room {
     /// The largest head without parts that may use the reserve. A roll call's longest order fits.
     pub const SHORT_BYTES_MAX: u64 = 4096;
     /// A roll call's longest answer, padded.
-    const ANSWER_BYTES_MAX: u64 = 1280;
+    pub const ANSWER_BYTES_MAX: u64 = 1280;
 
     /// Under the usual quota it holds a receipt and an answer from each of 60,000 people.
     pub fn reserve(quota: u64) -> u64 {

@@ -26,7 +26,7 @@ pub fn describe_room(room: Room) -> Option<String> {
         Room::Enough => return None,
         Room::Little => "nearly full, and may refuse large files",
         Room::OnlyShort => "full, and takes only short messages for a while",
-        Room::Exhausted => "full, and refuses all mail, even calls for help",
+        Room::Exhausted => "full, and refuses all mail but answers to roll calls",
     };
     Some(format!("your mailbox is {state}. Run `swarmpost sync`, and then `swarmpost drop`"))
 }

@@ -9,7 +9,7 @@ use swarmpost_mail::{Result, Tx};
 use swarmpost_wire::custody::{CHECKED, requiring};
 use swarmpost_wire::keeping::{RECEIPT, WANTS_RECEIPT};
 use swarmpost_wire::link::Priority;
-use swarmpost_wire::mail::{Op, Refusal, Reply};
+use swarmpost_wire::mail::{ANSWER, NotSaved, Op, Refusal, Reply};
 use swarmpost_wire::record::RecordPage;
 
 use crate::beat::Beat;
@@ -61,6 +61,8 @@ struct Job {
     pages: Vec<RecordPage>,
     /// Whether it has been turned down, in a way that trying again at once will not cure.
     is_refused: bool,
+    /// Whether an answer to a roll call has been refused for want of room.
+    is_mailbox_full: bool,
     /// Why, if that was since the last drop began.
     refusal: Option<Refusal>,
     urgency: Urgency,
@@ -274,6 +276,12 @@ impl Keeper {
                 let taken = answered.insert(tx.jobs().take_record(task, std::mem::take(&mut job.pages))?);
                 Ok(if *taken == Answered::Done { Heard::Last } else { Heard::Wrong })
             }
+            // That is news, and no failure. It goes again at once, with its mark.
+            Reply::Sent { rest: Some(NotSaved::Refused(Refusal::MailboxFull)), .. }
+                if task.is_answer && !std::mem::replace(&mut job.is_mailbox_full, true) =>
+            {
+                Ok(Heard::Last)
+            }
             reply => match answered.insert(tx.jobs().take_reply(task, &reply)?) {
                 Answered::Done if name == TaskName::ReadCopies => match reply {
                     Reply::Page(page) if !page.end => Ok(Heard::More),
@@ -404,6 +412,9 @@ impl Job {
         let exchange = if is_read { &mut self.reads } else { &mut self.writes };
         if let Some(map) = network.map().map().filter(|_| is_notice(&name)) {
             exchange.extras = requiring(tx.custody(map).checked(&request.mailbox)?);
+        }
+        if self.is_mailbox_full {
+            exchange.extras.set(ANSWER, &());
         }
         if let (TaskName::Lock(person), false) = (name, is_read) {
             exchange.extras = tx.extras_for_lock(&person)?;

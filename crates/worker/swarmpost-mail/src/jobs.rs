@@ -80,6 +80,8 @@ pub struct Task {
     pub is_repeatable: bool,
     /// Whether it follows from a write to the worker's own mailbox, so that its time could link the two.
     pub is_sequel: bool,
+    /// Whether it is the answer to a roll call. Its swarm is told so only if the mailbox is full.
+    pub is_answer: bool,
     pub(crate) doubts: u32,
     pub(crate) places: Vec<i64>,
     /// What answers that were cut have brought of a record.
@@ -94,6 +96,7 @@ impl Task {
             key,
             is_repeatable: true,
             is_sequel: false,
+            is_answer: false,
             doubts: 0,
             places: Vec::new(),
             earlier: Vec::new(),

@@ -59,6 +59,7 @@ impl Desk<'_> {
         mailbox: &MailboxId,
         items: &[Item],
         right: Result<(), RecordError>,
+        is_answer: bool,
     ) -> Result<Verdict, Fault> {
         let (mut saved, mut rest) = (0, None);
         for item in items {
@@ -69,7 +70,11 @@ impl Desk<'_> {
                 {
                     Err(Refusal::IdTaken(other).into())
                 }
-                Ok(()) => self.store(mailbox, &as_stored(item)).map(drop),
+                Ok(()) => match self.store(mailbox, &as_stored(item)) {
+                    Err(Stop::Refused(Refusal::MailboxFull)) if is_answer => self.store_answer(mailbox, item),
+                    stored => stored,
+                }
+                .map(drop),
                 Err(error) => Err(Stop::Refused(error.into())),
             };
             match stored {
@@ -185,6 +190,16 @@ impl Desk<'_> {
             return Err(Refusal::MailboxFull.into());
         }
         self.append(mailbox, item, places, None)
+    }
+
+    /// Stores the answer to a roll call in a mailbox that is full.
+    fn store_answer(&mut self, mailbox: &MailboxId, item: &Item) -> Result<Place, Stop> {
+        let bytes = item.body.len() as u64;
+        let is_short = item.kind == ItemKind::Head { parts: 0 } && bytes <= Room::ANSWER_BYTES_MAX;
+        if !is_short || !self.leader.overflow.take(self.now.moment, mailbox, bytes) {
+            return Err(Refusal::MailboxFull.into());
+        }
+        self.append(mailbox, item, Vec::new(), None)
     }
 
     /// Where an item's parts are, if the disks have room for it.

@@ -9,6 +9,7 @@ mod draft;
 mod judge;
 mod locks;
 mod mirrors;
+mod overflow;
 mod parcels;
 mod parts;
 mod ration;
@@ -24,7 +25,7 @@ use swarmpost_replica::{ProposeError, Replicas};
 use swarmpost_wire::held::RecordError;
 use swarmpost_wire::keeping::Age;
 use swarmpost_wire::keeping::{RECEIPT, WANTS_RECEIPT};
-use swarmpost_wire::mail::{Era, Lane, NotSaved, Op, Refusal, Reply};
+use swarmpost_wire::mail::{ANSWER, Era, Lane, NotSaved, Op, Refusal, Reply};
 use swarmpost_wire::postmarks::POSTMARK;
 
 use self::allowance::Allowance;
@@ -35,6 +36,7 @@ use self::deposits::Depositor;
 use self::draft::Draft;
 use self::mirrors::Mirrors;
 pub use self::mirrors::{Answer, Body, Letter};
+use self::overflow::Overflow;
 use self::parts::Renewals;
 use self::ration::Account;
 pub use self::ration::{Ration, Survey};
@@ -58,6 +60,7 @@ pub struct Leader {
     /// The last entry that may already have left for the followers.
     flushed: u64,
     allowance: Allowance,
+    overflow: Overflow,
     renewals: Renewals,
     pub mirrors: Mirrors,
     pub depositor: Depositor,
@@ -117,6 +120,7 @@ impl Leader {
             held_by_mailbox: BTreeMap::new(),
             flushed: 0,
             allowance: Allowance::default(),
+            overflow: Overflow::default(),
             renewals: Renewals::default(),
             mirrors: Mirrors::default(),
             depositor: Depositor::default(),
@@ -247,14 +251,22 @@ impl Desk<'_> {
             {
                 Ok(Verdict::Now(refused(op, Refusal::Busy { retry_after_ms: mirrors::RECOVERY_RETRY_MS })))
             }
-            Op::Send(items) => self.judge_send(mailbox, items, self.held(mailbox).check_post(None, None)),
+            Op::Send(items) => {
+                let right = self.held(mailbox).check_post(None, None);
+                self.judge_send(mailbox, items, right, extras.get(ANSWER).is_some())
+            }
             Op::PostIn { era, record, is_exact, books, items } => {
                 let (held, signer) = (self.held(mailbox), request.signer());
                 let right = self.check_era(*era).and_then(|()| match is_exact {
                     true => held.check_post(Some(*record), signer),
                     false => held.check_post_since(*record, signer),
                 });
-                self.judge_send(mailbox, items, right.and_then(|()| self.check_books(books.as_deref())))
+                self.judge_send(
+                    mailbox,
+                    items,
+                    right.and_then(|()| self.check_books(books.as_deref())),
+                    false,
+                )
             }
             Op::PutIn(era, _) if let Err(lost) = self.check_era(*era) => {
                 Ok(Verdict::OnCommit(Reply::Declined(lost.into())))

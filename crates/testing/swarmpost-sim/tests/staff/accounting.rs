@@ -47,7 +47,7 @@ fn a_board_lists_those_who_have_not_enrolled_have_left_or_are_revoked_during_the
 }
 
 #[test]
-fn a_full_mailbox_takes_a_call_for_help_and_once_it_cannot_its_board_and_its_owner_say_so() {
+fn a_mailbox_takes_a_call_for_help_however_full_it_is_and_its_board_and_its_owner_say_how_full() {
     let policy = Policy { mailbox_bytes_max: 400_000, ..World::layout_for_groups().policy };
     let (mut org, [amina, bosco, chantal]) = Org::with_policy(131, 1, policy);
     org.call_roll();
@@ -76,12 +76,13 @@ fn a_full_mailbox_takes_a_call_for_help_and_once_it_cannot_its_board_and_its_own
 
     assert_eq!(fill(&mut org, &[10]), Room::Exhausted);
     org.answer(chantal, true);
+    assert_eq!(org.board_on(registrar).counts.needs_help, 2);
+    let row = org.write(chantal, to, "no answer");
+    assert_ne!(org.state(chantal, row), State::Saved);
     org.world.set_online(registrar, true);
     org.world.with_engine(registrar, |engine, _| engine.drop_fetched());
     org.world.wait_for("a drop", PATIENCE, |world| world.engine(registrar).is_dropped().unwrap());
     let board = org.board_on(registrar);
-    assert_eq!((board.counts.needs_help, board.incomplete, board.mailbox_was_full), (1, true, true));
+    assert_eq!((board.counts.needs_help, board.incomplete, board.mailbox_was_full), (2, true, true));
     assert_eq!(org.world.look(registrar, |tx| tx.room()), Room::Enough);
-    org.visit(chantal);
-    assert_eq!(org.board_on(registrar).counts.needs_help, 2);
 }

@@ -19,13 +19,13 @@ impl Org {
     }
 
     /// The requests with which an operator's folder would give back what its status sees now.
-    fn collect_deposits(&mut self) -> Vec<Order> {
+    pub fn collect_deposits(&mut self) -> Vec<Order> {
         self.world.run(Duration::from_secs(5));
         let Ok(Response::Deposits(all)) = self.world.admin(Order::Deposits([].into())) else { panic!() };
         all.into_iter().map(|(shard, all)| Order::Deposit(shard, Vec::from_iter(all.0))).collect()
     }
 
-    fn give_back(&mut self, deposits: &[Order]) {
+    pub fn give_back(&mut self, deposits: &[Order]) {
         deposits.iter().for_each(|order| self.world.insist(order.clone()));
         self.world.run(Duration::from_secs(1));
     }

@@ -199,6 +199,39 @@ fn a_book_that_has_been_lost_or_has_gone_back_lets_no_post_go_until_the_registra
 }
 
 #[test]
+fn a_registrars_device_that_has_missed_a_revocation_calls_no_book_whole_that_lacks_it() {
+    for is_burnt in [true, false] {
+        let mut case = Case::new(424, Out::Revoked, false, false);
+        let behind = case.org.restore(case.org.registrar);
+        case.org.try_sync(behind);
+        let backups = case.org.world.back_up_swarms();
+        let copy = case.put_out(Out::Revoked);
+        let Case { mut org, key, admin, authors, .. } = case;
+        let deposits = org.collect_deposits();
+        match is_burnt {
+            true => org.world.burn_swarm(swarmpost_base::ShardId(0)),
+            false => {
+                org.world.restore_swarms(&backups);
+                org.world.start_new_history();
+            }
+        }
+        org.give_back(&deposits);
+        org.world.run(Duration::from_secs(60));
+        org.registrar = behind;
+        org.vouch();
+        org.try_sync(admin);
+        for author in authors {
+            [author; 2].into_iter().for_each(|one| org.try_sync(one));
+            org.world.command(author, |tx| tx.join_group(&key)).unwrap();
+            let row = org.world.command(author, |tx| tx.post(&key, Message::text("secret"), None)).unwrap();
+            [author, admin, author].into_iter().for_each(|one| org.try_sync(one));
+            assert_eq!(org.state(author, row), State::Saved, "{is_burnt}");
+            assert!(!org.reads(copy, key, "secret"), "the revoked member reads: {is_burnt}");
+        }
+    }
+}
+
+#[test]
 fn two_who_post_at_once_after_a_leave_end_with_one_key_and_both_posts() {
     let mut case = Case::new(420, Out::Left, false, false);
     case.put_out(Out::Left);

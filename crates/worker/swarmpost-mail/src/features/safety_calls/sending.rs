@@ -327,8 +327,11 @@ impl SafetyCalls<'_> {
 
     pub(crate) fn task(self, id: MessageId) -> Result<Option<Task>> {
         let Some(Unsent { to, reply, .. }) = self.unsent_as(id)? else { return Ok(None) };
+        let is_answer = reply.word.given().is_some();
         let op = Op::Send(vec![self.0.groups().seal_safety_reply(to, id, reply)?]);
-        Ok(Some(Task::other(TaskName::SafetyReply(id), to.mailbox(), op, None, 0)))
+        let mut task = Task::other(TaskName::SafetyReply(id), to.mailbox(), op, None, 0);
+        task.is_answer = is_answer;
+        Ok(Some(task))
     }
 
     /// Hears that a reply is saved, or why not.

@@ -30,6 +30,8 @@ const HAS_OLD_ROWS: Setting<bool> = Setting::new("the book's second version is p
 /// Present while a worker has read the book since the all-staff list last changed.
 const IS_AS_NEW_AS_LIST: Setting<bool> = Setting::new("book is as new as the list");
 const KEEPING: Setting<BookKeeping> = Setting::new("how the book is kept");
+/// Present once a registrar has asked for its staff's locks, since the last loss that it has heard of.
+const HAS_ASKED_LOCKS: Setting<bool> = Setting::new("locks are read for the book");
 /// More than fit one record.
 const WRITTEN_AT_ONCE: u32 = 256;
 /// About so many colleagues keep each lock that shuts somebody out. Any of them puts it back after a restore of every node.
@@ -71,6 +73,12 @@ impl Staff<'_> {
     /// Whether a revocation that the registrar has written has yet to reach a mirror.
     pub(super) fn awaits_book_mirror(self) -> Result<bool> {
         Ok(self.is_registrar()? && self.book_keeping()?.awaits_mirror)
+    }
+
+    /// Whether the book's swarm has a record, and waits for this registrar's word that it is whole.
+    pub(super) fn awaits_vouching(self) -> Result<bool> {
+        let BookKeeping { may_lack, age, .. } = self.book_keeping()?;
+        Ok(may_lack && age.is_some() && self.is_registrar()?)
     }
 
     fn book_keeping(self) -> Result<BookKeeping> {
@@ -165,10 +173,32 @@ impl Staff<'_> {
 
     fn is_book_behind(self) -> Result<bool> {
         let (Some(by), state) = (self.organisation()?, self.book_state()?) else { return Ok(false) };
-        let is_old =
-            state.is_outdated || self.may_book_lack()? || is_time_to_repeat(state.renewed_at, self.0.wall());
+        let is_old = state.is_outdated
+            || self.may_book_lack()? && self.may_vouch()?
+            || is_time_to_repeat(state.renewed_at, self.0.wall());
         Ok((is_old && state.id.number > 0 || !UNPUBLISHED.is_empty(self.0)?)
             && !self.0.groups().post_keys(&all_staff(&by))?.is_empty())
+    }
+
+    /// Another of the registrar's devices may have revoked somebody, in a record that is lost. Their lock outlives that.
+    pub(super) fn ask_locks_after_loss(self) -> Result<()> {
+        if !self.awaits_vouching()? || self.0.setting(HAS_ASKED_LOCKS)?.is_some() {
+            return Ok(());
+        }
+        let mut staff = PEOPLE.all(self.0)?.into_iter().filter_map(|person| person.entry.active());
+        staff.try_for_each(|address| self.0.locks().look(address))?;
+        self.0.set_setting(HAS_ASKED_LOCKS, &true)
+    }
+
+    /// Hears of a loss. No lock that was read before it counts for the book.
+    pub(crate) fn forget_asked_locks(self) -> Result<()> {
+        Ok(self.0.db.remove_setting(HAS_ASKED_LOCKS)?)
+    }
+
+    /// Whether each of those locks has answered.
+    fn may_vouch(self) -> Result<bool> {
+        Ok(!self.awaits_vouching()?
+            || self.0.setting(HAS_ASKED_LOCKS)?.is_some() && !self.0.locks().is_looking()?)
     }
 
     pub(crate) fn book_task(self) -> Result<Option<Task>> {
@@ -193,7 +223,7 @@ impl Staff<'_> {
         let (registry, held) = (Registry::of(tx.identity()), self.book_record()?);
         let entries = Vec::from_iter(people.iter().map(|person| person.entry.clone()));
         let next = match self.book_keeping()? {
-            BookKeeping { may_lack: true, age, .. } if entries.is_empty() => {
+            BookKeeping { may_lack: true, age, .. } if entries.is_empty() && self.may_vouch()? => {
                 registry.vouching(&held, &list_key, state.epoch, age)
             }
             _ => registry.with(&held, &list_key, state.epoch, &entries, &self.teams_for_book(&people)),
@@ -235,6 +265,9 @@ impl Staff<'_> {
         };
         if keeping != self.book_keeping()? {
             self.0.set_setting(KEEPING, &keeping)?;
+            if !keeping.may_lack {
+                self.forget_asked_locks()?;
+            }
         }
         let is_same = record.as_ref().map(|it| it.id()).unwrap_or_default() == state.id;
         if !is_same || lacking != Shelves::default() || state.opened != state.id.number {

@@ -147,6 +147,7 @@ impl Staff<'_> {
             Some(Role::Registrar(_)) => {
                 self.employ_self()?;
                 self.publish_old_rows()?;
+                self.ask_locks_after_loss()?;
                 self.put_back_in_teams()?;
                 self.settle_teams()?;
                 self.read_teams_back()?;
@@ -165,7 +166,8 @@ impl Staff<'_> {
     /// How many changes to locks, the book and teams are not yet in force.
     pub(crate) fn owed(self) -> Result<u64> {
         let teams = teams::UNSETTLED.count(self.0)? + self.unmet_counts()?[0] + self.recalled()?;
-        let book = book::UNPUBLISHED.count(self.0)? + u64::from(self.awaits_book_mirror()?);
+        let book = book::UNPUBLISHED.count(self.0)?
+            + u64::from(self.awaits_book_mirror()? || self.awaits_vouching()?);
         Ok(self.0.locks().owed()? + book + teams)
     }
 

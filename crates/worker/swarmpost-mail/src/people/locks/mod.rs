@@ -166,6 +166,7 @@ impl Locks<'_> {
             return Ok(());
         }
         self.0.set_setting(EPOCHS, &epochs)?;
+        self.0.staff().forget_asked_locks()?;
         let shard = |person: &Address| map.shard_of(&person.mailbox()).0 as usize;
         self.look_at(|person| old.get(shard(person)) != epochs.get(shard(person)))
     }
