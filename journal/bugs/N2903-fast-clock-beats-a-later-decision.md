@@ -1,6 +1,6 @@
 # N2903: a timer or block from a fast clock beat a later one on another device
 
-Status: partly fixed
+Status: fixed, but for a limit
 
 **Found by** a reader (a model), in the code. [N1823](N1823-fast-clock-freezes-timer.md) had it as a cost.
 
@@ -12,7 +12,5 @@ Status: partly fixed
 
 **Cost.** They wait briefly for the list's swarm, and no longer for the flag's.
 
-**What is left.** A decision that is made with no link, by an address, on the page, or about a contact's name. So is the choice between two applicants whom two of a registrar's devices have admitted by one invite.
-With no link, no fix is possible: a fast clock's earlier decision has the same bytes as a true clock's later one. For the other cases none was tried.
-
-**Tests.** `flags::a_command_that_has_checked_its_name_…`, and `flags::open_n2903_…`, which leaves the read out and is expected to fail.
+**The rest.** That left a decision that is made with no link, by an address, on the page, or about a contact's name. We had called the first of those impossible, wrongly. [Wrong clocks](../decisions/groups/wrong-clocks.md) has the fix, its limit and its tests.
+Two applicants whom two of a registrar's devices have admitted by one invite are still ordered by those devices' clocks. Both held the invite, so neither choice is wrong.

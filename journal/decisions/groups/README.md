@@ -17,3 +17,4 @@
 - [Posting is not administering](posters.md)
 - [Checking a post's author](authors.md)
 - [What a stranger, or a former admin, can make a device do](strangers.md)
+- [Decisions on wrong clocks](wrong-clocks.md)

@@ -15,6 +15,8 @@ use crate::record::SignedRecord;
 pub const SAVED_AT: Extra<Vec<i64>> = Extra::new(18);
 /// With a page that has any: [`Page::handed_over`].
 pub const HANDED_OVER: Extra<Vec<u64>> = Extra::new(19);
+/// With a request for a record: asks for the [network's time](crate::record::RecordPage::time).
+pub const WANTS_TIME: Extra<()> = Extra::new(41);
 
 const TAG_RANDOM_BITS: u32 = 20;
 /// The others are zeros in a head that was handed over, and in no other.

@@ -14,7 +14,7 @@ use crate::mail::Era;
 use crate::overruled::CARRIED;
 use crate::postmarks::{Postmark, PostmarkKey, overrules};
 use crate::record::{
-    HISTORY, KEEPING, Known, PAGE_BYTES_MAX, Put, RECORD_BYTES_MAX, RecordId, RecordPage, SHELVES,
+    CLOCK, HISTORY, KEEPING, Known, PAGE_BYTES_MAX, Put, RECORD_BYTES_MAX, RecordId, RecordPage, SHELVES,
     SLOT_OVERHEAD_BYTES, SUCCESSIONS, SUMS, ShelfSum, Shelves, SignedRecord, Slot, Succession, TURNS, Turn,
 };
 
@@ -157,6 +157,7 @@ pub struct RecordPages {
     next: Option<(u8, u32)>,
     turns: Vec<Turn>,
     keeping: Option<Keeping>,
+    time: Option<WallTime>,
 }
 
 impl RecordPages {
@@ -173,6 +174,11 @@ impl RecordPages {
     /// And this.
     pub fn with_keeping(self, keeping: Option<Keeping>) -> Self {
         Self { keeping, ..self }
+    }
+
+    /// And this.
+    pub fn with_time(self, time: Option<WallTime>) -> Self {
+        Self { time, ..self }
     }
 }
 
@@ -202,6 +208,9 @@ impl Iterator for RecordPages {
         self.next = rest.peek().map(|slot| (slot.shelf, slot.index));
         let (record, end) = (self.record.take(), self.next.is_none());
         let mut page = RecordPage { record, lacking: self.lacking, oldest: self.oldest, slots, end };
+        if let Some(time) = self.time.filter(|_| end) {
+            page.add(CLOCK, &time);
+        }
         if let Some(keeping) = self.keeping.filter(|_| end) {
             page.add(KEEPING, &keeping);
         }
@@ -382,6 +391,7 @@ impl Held {
             next: Some((0, 0)),
             turns: Vec::new(),
             keeping: None,
+            time: None,
         }
     }
 

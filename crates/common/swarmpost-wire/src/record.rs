@@ -26,6 +26,8 @@ pub const BRIDGE: (u8, u32) = (3, 0);
 pub const TURNS: u8 = SHELVES;
 /// Nor has any record this one. A member keeps its own note there, and a last page has its [`Keeping`] there.
 pub const KEEPING: u8 = SHELVES + 1;
+/// Nor this one. A last page has the network's time there, if its request had [`crate::dates::WANTS_TIME`].
+pub const CLOCK: u8 = SHELVES + 2;
 /// The most turns in one answer.
 pub const TURNS_MAX: usize = 64;
 /// The longest slot, and the longest body with its extras.
@@ -280,6 +282,11 @@ impl RecordPage {
     /// What the swarm says of the record, if this is the last page and the swarm has had time to look at it.
     pub fn keeping(&self) -> Option<Keeping> {
         codec::decode(&self.slots.iter().rfind(|slot| slot.shelf == KEEPING)?.data).ok()
+    }
+
+    /// See [`CLOCK`].
+    pub fn time(&self) -> Option<swarmpost_base::WallTime> {
+        codec::decode(&self.slots.iter().rfind(|slot| slot.shelf == CLOCK)?.data).ok()
     }
 
     /// The record of its earliest turn, if there may be earlier ones that it had no room for.

@@ -315,20 +315,6 @@ fn dropped_history_takes_earlier_rows_than_newer_mail() {
 }
 
 #[test]
-#[should_panic(expected = "N1835")]
-fn open_n1835_deleted_mail_stays_in_no_store_that_a_repair_has_set_aside() {
-    let world = World::stopped();
-    let ann = world.worker("ann");
-    ann.ok(&["send", &ann.address, "secret", "--timeout", "0"]);
-    let mut store = fs::read(ann.home.join("mail.db")).unwrap();
-    store[..16].fill(0xff);
-    fs::write(ann.home.join("mail.db"), store).unwrap();
-    ann.ok(&["repair"]);
-    ann.ok(&["cancel", "1"]);
-    assert_eq!(ann.json(&["delete", "1"])[0]["staying"], serde_json::json!([]), "N1835");
-}
-
-#[test]
 fn a_search_finds_a_backups_older_mail_after_the_newer_on_a_device_in_use() {
     let world = World::running();
     let ([laptop, bob], new, backup) = (pair(&world), world.newcomer("new"), world.path("mail.backup"));

@@ -7,6 +7,7 @@ use swarmpost_base::{Extras, Moment, WallTime};
 use swarmpost_mail::social::{Answered, Task, TaskName, Urgency};
 use swarmpost_mail::{Result, Tx};
 use swarmpost_wire::custody::{CHECKED, requiring};
+use swarmpost_wire::dates::WANTS_TIME;
 use swarmpost_wire::keeping::{RECEIPT, WANTS_RECEIPT};
 use swarmpost_wire::link::Priority;
 use swarmpost_wire::mail::{ANSWER, NotSaved, Op, Refusal, Reply};
@@ -412,6 +413,10 @@ impl Job {
         let exchange = if is_read { &mut self.reads } else { &mut self.writes };
         if let Some(map) = network.map().map().filter(|_| is_notice(&name)) {
             exchange.extras = requiring(tx.custody(map).checked(&request.mailbox)?);
+        }
+        if is_list && is_read {
+            exchange.extras =
+                if task.wants_time { Extras::default().with(WANTS_TIME, &()) } else { Extras::default() };
         }
         if self.is_mailbox_full {
             exchange.extras.set(ANSWER, &());

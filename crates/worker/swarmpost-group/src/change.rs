@@ -359,6 +359,9 @@ impl Work {
                 self.tell(EventKind::TimerSet, &[]);
                 return Ok(());
             }
+            Wish::SetTimer(timer) if self.terms.timer.is_some_and(|it| it.seconds != timer.seconds) => {
+                return Err(Rejection::OtherTimer);
+            }
             Wish::Rename(name) => return self.rename(name),
             Wish::KeepRoll => {
                 self.terms.has_roll = true;

@@ -136,4 +136,7 @@ pub enum Rejection {
     /// See [`crate::Charter::registrar`].
     #[error("a team or all-staff stays with the registrar, who is its admin for good")]
     StaysWithRegistrar,
+    /// Only two devices' clocks order them, so a person decides.
+    #[error("another timer was set meanwhile, and stands; set yours again if it is still wanted")]
+    OtherTimer,
 }

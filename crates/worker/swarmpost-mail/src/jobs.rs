@@ -82,6 +82,8 @@ pub struct Task {
     pub is_sequel: bool,
     /// Whether it is the answer to a roll call. Its swarm is told so only if the mailbox is full.
     pub is_answer: bool,
+    /// Whether the answer is to have the network's time.
+    pub wants_time: bool,
     pub(crate) doubts: u32,
     pub(crate) places: Vec<i64>,
     /// What answers that were cut have brought of a record.
@@ -97,6 +99,7 @@ impl Task {
             is_repeatable: true,
             is_sequel: false,
             is_answer: false,
+            wants_time: false,
             doubts: 0,
             places: Vec::new(),
             earlier: Vec::new(),

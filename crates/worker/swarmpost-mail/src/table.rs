@@ -63,6 +63,8 @@ pub(crate) enum Kind {
     Unfinished,
     Rider,
     LongerTimer,
+    UndatedDecision,
+    TimerDecision,
 }
 
 impl<T: Serialize + DeserializeOwned> Table<T> {

@@ -2,6 +2,7 @@
 
 use swarmpost_base::PublicKey;
 use swarmpost_onion::UncheckedRequest;
+use swarmpost_wire::dates::WANTS_TIME;
 use swarmpost_wire::held::RecordPages;
 use swarmpost_wire::mail::{Fetch, Op, Refusal, Reply, SKIP_THROUGH, Span};
 use swarmpost_wire::record::TURNS;
@@ -75,6 +76,7 @@ impl Reader {
                 if let Op::GetRecordFrom(_, first) = self.unchecked.request.op { first } else { (0, 0) };
             let pages = held.pages(&known, source.oldest_record()?).starting_at(first);
             let pages = pages.with_keeping(crate::note::keeping_in(source.age, source.mailbox, held));
+            let pages = pages.with_time(self.unchecked.extras.get(WANTS_TIME).map(|()| source.now.wall));
             let latest = held.id().number.min(if first.0 == TURNS { first.1 } else { u32::MAX });
             self.state = State::Learning(pages.with_turns(source.turns(latest, known.id.number)?).into());
             return self.next(source);

@@ -47,6 +47,7 @@ fn facts(version: u64) -> Vec<Fact> {
         }),
         Fact::Timer([7; 32], Timer { set_at: version, seconds: 60 }),
         Fact::Moved(person),
+        Fact::Dated { of: [8; 32], version, at: WallTime(9 - version) },
     ]
 }
 

@@ -78,6 +78,15 @@ pub enum Fact {
         /// Encoded.
         letters: Vec<u8>,
     },
+    /// When a decision was made by the network's clock, if its version says otherwise. The greater wins.
+    Dated {
+        /// [`Subject::hash`] of the decision.
+        of: [u8; 32],
+        /// Its [`Fact::version`].
+        version: u64,
+        /// The time.
+        at: WallTime,
+    },
 }
 
 /// That a device is in use. Of two for the same device and key, the greater wins.
@@ -116,6 +125,15 @@ pub enum Subject {
     Moved(PublicKey),
     /// A conversation's keyed hash.
     TimerSetters([u8; 32]),
+    /// Another subject's hash.
+    Dated([u8; 32]),
+}
+
+impl Subject {
+    /// What stands for it in a [`Fact::Dated`].
+    pub fn hash(&self) -> [u8; 32] {
+        blake3::hash(&codec::encode(self)).into()
+    }
 }
 
 impl Fact {
@@ -132,10 +150,32 @@ impl Fact {
             Self::Presence(it) => Subject::Presence(it.key, it.id),
             Self::Timer(of, _) => Subject::Timer(*of),
             Self::TimerSetters { of, .. } => Subject::TimerSetters(*of),
+            Self::Dated { of, .. } => Subject::Dated(*of),
             Self::Moved(group) => Subject::Moved(*group),
             Self::Device(id) => Subject::Device(*id),
             Self::Word { .. } => Subject::Word(blake3::hash(&codec::encode(self)).into()),
         }
+    }
+
+    /// If it is a decision: the number by which the higher wins, and the time that this claims.
+    pub fn version(&self) -> Option<(u64, WallTime)> {
+        match *self {
+            Self::Name(Claim { version, .. }) => Some((version, WallTime(version & !names::WRITTEN_ONCE))),
+            Self::Block { version, .. } => Some((version, WallTime(version))),
+            Self::Timer(_, Timer { set_at, .. }) => Some((set_at, WallTime(set_at.saturating_mul(1000)))),
+            _ => None,
+        }
+    }
+
+    /// The same decision under another version.
+    pub fn with_version(mut self, new: u64) -> Self {
+        if let Self::Name(Claim { version, .. })
+        | Self::Block { version, .. }
+        | Self::Timer(_, Timer { set_at: version, .. }) = &mut self
+        {
+            *version = new;
+        }
+        self
     }
 
     /// What it says together with `other`, which has the same subject.
@@ -162,6 +202,11 @@ impl Fact {
                 Self::TimerSetters { timer, since, letters, .. },
                 Self::TimerSetters { timer: theirs, since: then, letters: others, .. },
             ) if (theirs, since, others) > (timer, then, letters) => other.clone(),
+            (Self::Dated { version, at, .. }, Self::Dated { version: theirs, at: then, .. })
+                if (theirs, then) > (version, at) =>
+            {
+                other.clone()
+            }
             _ => self.clone(),
         }
     }

@@ -10,7 +10,7 @@ pub type NameHash = [u8; 32];
 pub const NOBODY: PublicKey = PublicKey([0; 32]);
 
 /// In a [`Claim::version`]: this decision takes the name from nobody. Releases up to 0.6.0 had only a time there.
-const WRITTEN_ONCE: u64 = 1 << 62;
+pub(super) const WRITTEN_ONCE: u64 = 1 << 62;
 
 /// How one person or group stands to one name. Of two for the same pair, the greater wins.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -154,7 +154,8 @@ impl Groups<'_> {
     pub(super) fn list_task(self) -> Result<Option<Task>> {
         let state = self.list_state()?;
         let is_time = state.renewed_at.is_some_and(|then| is_time_to_repeat(then, self.0.wall()));
-        let must_read = state.is_in_doubt() || !self.0.are_names_settled()?;
+        let must_read =
+            state.is_in_doubt() || !self.0.are_names_settled()? || self.0.must_date_decisions()?;
         if !is_time && !state.has_news && !must_read && !self.is_list_owed()? {
             return Ok(None);
         }
@@ -189,7 +190,12 @@ impl Groups<'_> {
 
     fn ask_of_list(self, list: &AccountRecord, op: Op) -> Result<Task> {
         let key = (!matches!(op, Op::GetRecord(_))).then(|| list.key().clone());
-        Ok(Task { doubts: self.list_doubts()?, ..Task::new(TaskName::List, list.mailbox(), op, key) })
+        let wants_time = self.0.has_undated_decisions()?;
+        Ok(Task {
+            doubts: self.list_doubts()?,
+            wants_time,
+            ..Task::new(TaskName::List, list.mailbox(), op, key)
+        })
     }
 
     pub(super) fn list_put_answered(self, put: &Put, is_taken: bool) -> Result<()> {
@@ -199,6 +205,7 @@ impl Groups<'_> {
         }
         self.0.db.set_setting(RECORD, &next)?;
         self.0.merge_facts(self.facts_in(put)?.facts().cloned())?;
+        self.0.note_decisions_listed()?;
         self.change_list(|state| state.renewed_at = Some(self.0.wall()))
     }
 
@@ -211,6 +218,7 @@ impl Groups<'_> {
         let (tx, mailbox) = (self.0, task.request.mailbox);
         let (list, held) = (self.list()?, self.list_record()?);
         let is_damaged = pages.first().is_some_and(|page| page.lacking != Shelves::default());
+        let now = pages.last().and_then(RecordPage::time).unwrap_or(tx.wall());
         let after = |base: Held| {
             let record = pages.first()?.record.clone()?;
             Some(base.followed_by(record, pages.into_iter().flat_map(|page| page.slots)))
@@ -242,6 +250,9 @@ impl Groups<'_> {
         }
         if !is_answered {
             return Ok(());
+        }
+        if task.wants_time {
+            tx.date_decisions(now, &list.state(&next))?;
         }
         self.align_names()?;
         tx.settle_names()?;

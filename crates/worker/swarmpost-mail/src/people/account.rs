@@ -63,7 +63,7 @@ impl Tx<'_> {
     /// Records what the worker has decided of a name.
     pub(crate) fn decide_name(&self, name: &str, owner: &PublicKey, used: Use) -> Result<()> {
         let choice = self.claims(name)?.choice(self.name_hash(name), *owner, used, self.wall().0);
-        self.share([Fact::Name(choice)])
+        self.decide(Fact::Name(choice))
     }
 
     /// A claim that outweighs no decision of the worker's.
@@ -78,7 +78,7 @@ impl Tx<'_> {
         };
         let version = self.wall().0.max(last.saturating_add(1));
         self.share(self.places_of_decision(person, version, is_blocked)?)?;
-        self.share([Fact::Block { person, version, is_blocked }])
+        self.decide(Fact::Block { person, version, is_blocked })
     }
 
     fn place_of(&self, subject: &Subject) -> ([u8; 32], [u8; 16]) {

@@ -13,6 +13,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{MessageId, PublicKey, WallTime};
 use swarmpost_envelope::{Address, Timer};
+use swarmpost_group::account::{Fact, Subject};
 use swarmpost_store::{Loss, Record, Setting};
 
 pub(crate) use self::hooks::Hooks;
@@ -71,10 +72,8 @@ impl Tx<'_> {
         if self.admin_of(conversation)?.is_some() {
             return self.groups().set_timer(conversation, timer);
         }
-        self.devices().note_timer(conversation)?;
-        self.timers().put(conversation, timer)?;
-        self.timers().list(conversation, timer)?;
-        self.timers().tell(conversation)
+        self.decide(Fact::Timer(self.timers().hash(conversation), timer))?;
+        self.timers().set(conversation, timer)
     }
 
     /// The seconds after which a conversation's new messages disappear.
@@ -232,6 +231,7 @@ impl Timers<'_> {
         if let Some(timer) = brought {
             self.adopt_setters(conversation).and_then(|()| self.hear(conversation, record, number, timer))?;
             self.note_endorser(conversation, (Address(record.from), record.id), endorser)?;
+            self.0.weigh_timer(&Subject::Timer(self.hash(conversation)))?;
         }
         self.note_announced(conversation, brought, record.saved_at)?;
         let in_force = self.in_force(conversation)?;
@@ -290,6 +290,19 @@ impl Timers<'_> {
             self.note_setter(conversation, record, before, timer)?;
         }
         Ok(())
+    }
+
+    fn set(self, conversation: &PublicKey, timer: Timer) -> Result<()> {
+        self.0.devices().note_timer(conversation)?;
+        self.put(conversation, timer)?;
+        self.list(conversation, timer)?;
+        self.tell(conversation)
+    }
+
+    /// Hears that a decision has been made again, for the conversation with this hash.
+    pub(crate) fn set_again(self, of: &[u8; 32], timer: Timer) -> Result<()> {
+        let conversation = SUBJECTS.all(self.0)?.into_iter().find(|key| self.hash(key) == *of);
+        conversation.map_or(Ok(()), |conversation| self.set(&conversation, timer))
     }
 
     pub(crate) fn in_force(self, conversation: &PublicKey) -> Result<Option<Timer>> {
