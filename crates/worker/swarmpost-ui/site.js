@@ -1,4 +1,5 @@
-// Usage: node site.js BOUND OUT. Puts the web app's static files together, from the page and what wasm-bindgen made.
+// Usage: node site.js BOUND LANGUAGES OUT. Puts the web app's static files together, from the page, what wasm-bindgen
+// made, and the compiled catalogues.
 
 import { createHash } from "node:crypto";
 import { mkdirSync, readFileSync, readdirSync, rmSync, writeFileSync } from "node:fs";
@@ -6,7 +7,7 @@ import { dirname, join, relative } from "node:path";
 import { promisify } from "node:util";
 import { brotliCompress, constants, gzipSync } from "node:zlib";
 
-const [bound, out] = process.argv.slice(2);
+const [bound, languages, out] = process.argv.slice(2);
 
 /** The service worker adds it as a header. Guards are at any address, and only the core's worker dials them. */
 const POLICY =
@@ -56,6 +57,7 @@ function imports(path, found = new Set()) {
 
 add(join(import.meta.dirname, "page"), "");
 add(bound, "app/wasm");
+add(languages, "languages");
 files.set("app/wasm/rtc.js", readFileSync(join(import.meta.dirname, "../swarmpost-carriers/js/rtc.js")));
 take("secret.js");
 put("shell.js", 'export { shell } from "./app/shell.js";\n');
@@ -89,9 +91,12 @@ const sizes = await Promise.all(
     // For hosts that serve files which are compressed already.
     writeFileSync(join(out, `${path}.br`), packed);
     writeFileSync(join(out, `${path}.gz`), gzipSync(data, { level: 9 }));
-    return { isLater: path.includes("codecs_bg"), bytes: packed.length };
+    return { path, bytes: packed.length };
   }),
 );
-const total = (/** @type {boolean} */ later) =>
-  sizes.filter(({ isLater }) => isLater === later).reduce((sum, { bytes }) => sum + bytes, 0);
-console.log(`${out}: by brotli, the first load has ${total(false)} bytes, and the codecs ${total(true)}`);
+const sizesOf = (/** @type {RegExp} */ kind) => sizes.filter(({ path }) => kind.test(path)).map(({ bytes }) => bytes);
+const total = (/** @type {RegExp} */ kind) => sizesOf(kind).reduce((sum, bytes) => sum + bytes, 0);
+const [first, language] = [total(/^(?!languages|.*codecs_bg)/), Math.max(0, ...sizesOf(/^languages/))];
+console.log(
+  `${out}: by brotli, the first load has ${first} bytes, a language up to ${language} more, and the codecs ${total(/codecs_bg/)}`,
+);

@@ -1,6 +1,7 @@
 // What the page asks of the core. `call` makes any request of `swarmpost-core`, by its name there.
 // Only `shell.js` differs between the places where the page runs.
 
+import { t } from "./language.js";
 import { shell } from "./shell.js";
 
 /**
@@ -108,7 +109,7 @@ import { shell } from "./shell.js";
  * @property {string | null} file_name
  * @property {boolean} urgent
  * @property {"photo" | "original" | "with_location"} [preparation]
- * @property {{text: string, is_location?: boolean} | null} problem
+ * @property {{text: string, is_location?: boolean, isUnsure?: boolean} | null} problem
  *
  * @typedef {object} Owed Work for a group that waits on this device.
  * @property {string | null} key
@@ -282,7 +283,7 @@ export async function keepDraftFile(key, file) {
 /** @param {File | undefined} file */
 async function read(file) {
   const data = await file?.arrayBuffer().catch(() => {
-    throw new Error("That file has been changed or moved since you attached it. Attach it again.");
+    throw new Error(t("That file has been changed or moved since you attached it. Attach it again."));
   });
   return file && data && { name: file.name, data };
 }

@@ -2,7 +2,8 @@
 
 import { call } from "./api.js";
 import { find, submitsOnce } from "./dom.js";
-import { count } from "./format.js";
+import { both, messageCount } from "./format.js";
+import { plural, t } from "./language.js";
 import { save } from "./save.js";
 
 /** @typedef {{messages: number, unsent: number, files: number}} Tally */
@@ -17,7 +18,9 @@ export function showBackups(holdsPhrase) {
 }
 
 /** @param {Tally} tally */
-const describe = ({ messages, files }) => `${count(messages, "message")} and ${count(files, "file")}`;
+const describe = ({ messages, files }) => ({
+  contents: both(messageCount(messages), plural(files, "{count} file", "{count} files")),
+});
 
 /**
  * @param {Blob} blob
@@ -39,14 +42,18 @@ submitsOnce(find("form", "backup-form"), async () => {
   do {
     step = await call("BackUp", { place: step?.place ?? null });
     parts.push(new Blob([Uint8Array.from(atob(step.data), (letter) => letter.charCodeAt(0))]));
-    outcome.textContent = `Writing: ${describe(step.tally)} so far…`;
+    outcome.textContent = t("Writing: {contents} so far…", describe(step.tally));
   } while (step.place);
   save(
     new Blob(parts, { type: "application/octet-stream" }),
     `swarmpost-${new Date().toISOString().slice(0, 10)}.backup`,
   );
-  outcome.textContent = `The backup has ${describe(step.tally)}.`;
-  if (step.tally.damaged) outcome.append(` It lacks ${count(step.tally.damaged, "damaged message")}.`);
+  outcome.textContent = t("The backup has {contents}.", describe(step.tally));
+  if (step.tally.damaged)
+    outcome.append(
+      " ",
+      plural(step.tally.damaged, "It lacks {count} damaged message.", "It lacks {count} damaged messages."),
+    );
 });
 
 submitsOnce(form, async () => {
@@ -58,13 +65,20 @@ submitsOnce(form, async () => {
     const offset = step?.offset ?? 0;
     const data = await toBase64(file.slice(offset, offset + WINDOW_BYTES));
     step = await call("TakeBackup", { place: step?.place ?? null, data, phrase });
-    outcome.textContent = `Reading: ${describe(step.tally)} so far…`;
+    outcome.textContent = t("Reading: {contents} so far…", describe(step.tally));
   } while (step.place);
   form.reset();
-  outcome.textContent = `The backup has added ${describe(step.tally)}.`;
+  outcome.textContent = t("The backup has added {contents}.", describe(step.tally));
   if (step.tally.unsent)
-    outcome.append(` ${count(step.tally.unsent, "message")} had yet to be saved: see “Cancelled”.`);
-  if (step.damaged) throw new Error("That backup is damaged or cut short. All that could be read has been added.");
+    outcome.append(
+      " ",
+      plural(
+        step.tally.unsent,
+        "{count} message had yet to be saved: see “Cancelled”.",
+        "{count} messages had yet to be saved: see “Cancelled”.",
+      ),
+    );
+  if (step.damaged) throw new Error(t("That backup is damaged or cut short. All that could be read has been added."));
 });
 
 find("dialog", "backups").onclose = () => {

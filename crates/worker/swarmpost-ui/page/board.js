@@ -3,6 +3,7 @@
 import { call } from "./api.js";
 import { ask, attempt, find, make, showAll, submitsOnce } from "./dom.js";
 import { nameOr, time } from "./format.js";
+import { digits, plural, t } from "./language.js";
 import { save } from "./save.js";
 
 /**
@@ -38,11 +39,11 @@ import { save } from "./save.js";
  */
 
 const STATES = {
-  needs_help: "Need help",
-  silent: "Silent",
-  unreachable: "Unreachable",
-  has_it: "Have it",
-  safe: "Safe",
+  needs_help: t("Need help"),
+  silent: t("Silent"),
+  unreachable: t("Unreachable"),
+  has_it: t("Have it"),
+  safe: t("Safe"),
 };
 const PAGE_PEOPLE = 50;
 /** A large board is slow to make, and must leave the core time to take answers in. */
@@ -56,7 +57,7 @@ let [number, limit, change] = [0, PAGE_PEOPLE, 0];
 let [isRunning, isStale, wake] = [false, false, () => {}];
 
 /** @param {import("./roll-calls.js").RollCall} one */
-export const asOf = ({ as_of }) => (as_of ? `as of ${time(as_of)}` : "before any fetch");
+export const asOf = ({ as_of }) => (as_of ? t("as of {time}", { time: time(as_of) }) : t("before any fetch"));
 
 const askForAnswers = () => dialog.open && void call("Fetch", { ticket: null }).catch(() => {});
 setInterval(askForAnswers, ASKING_MILLISECONDS);
@@ -123,16 +124,21 @@ function show({
   left_out,
   unknown_left_out,
 }) {
-  const deleted = "It was deleted here, so this has only those who have replied since.";
+  const deleted = t("It was deleted here, so this has only those who have replied since.");
   find("p", "board-order").textContent = partial ? deleted : one.text;
   const isUnsent = ["queued", "unknown", "refused"].includes(one.state ?? "");
-  const change = one.closed ? "Closed" : versions.length > 1 && `Version ${versions.length}`;
-  find("p", "board-as-of").textContent = `${change && !isUnsent ? `${change}. ` : ""}Answers ${asOf(one)}.`;
+  const change = one.closed ? t("Closed") : versions.length > 1 && t("Version {version}", { version: versions.length });
+  const answers = t("Answers {when}.", { when: asOf(one) });
+  find("p", "board-as-of").textContent = change && !isUnsent ? `${change}. ${answers}` : answers;
   showAll(find("ul", "board-versions"), versions.length > 1 ? versions.toReversed() : [], (version) =>
     make(
       "li",
       {},
-      `Version ${version.number}, ${time(version.issued_at)}: held by ${version.held_by.toLocaleString()}`,
+      t("Version {version}, {time}: held by {count}", {
+        version: version.number,
+        time: time(version.issued_at),
+        count: version.held_by,
+      }),
       (one.closed || version.number < versions.length) && make("bdi", {}, version.text ?? ""),
     ),
   );
@@ -140,19 +146,24 @@ function show({
   find("button", "close-call").hidden = one.closed;
   find("button", "correct").onclick = () => askForCorrection(one.closed ? "" : (one.text ?? ""));
   const warnings = [
-    isUnsent && "Your latest post to this roll call is not sent yet.",
-    mailbox_was_full && "Answers may be missing, calls for help too: your mailbox has been too full to take them.",
+    isUnsent && t("Your latest post to this roll call is not sent yet."),
+    mailbox_was_full && t("Answers may be missing, calls for help too: your mailbox has been too full to take them."),
     incomplete &&
       !mailbox_was_full &&
-      "Answers may be missing: this device has missed some mail, or you are no longer an admin.",
-    unknown_left_out && `${unknown_left_out} more unknown addresses ask for help. Somebody may be making them up.`,
+      t("Answers may be missing: this device has missed some mail, or you are no longer an admin."),
+    unknown_left_out &&
+      plural(
+        unknown_left_out,
+        "{count} more unknown address asks for help. Somebody may be making them up.",
+        "{count} more unknown addresses ask for help. Somebody may be making them up.",
+      ),
   ].filter(Boolean);
   find("p", "board-warnings").textContent = warnings.join(" ");
   const totals = Object.entries(STATES)
     .map(([state, words]) => ({ state, words, many: counts[state] }))
     .filter(({ state, many }) => many || state !== "unreachable");
   showAll(find("ul", "board-counts"), totals, ({ state, words, many }) =>
-    make("li", { className: state }, make("strong", {}, many.toLocaleString()), ` ${words}`),
+    make("li", { className: state }, make("strong", {}, digits(many)), ` ${words}`),
   );
   const rows = people.flatMap((one, place) => (one.state === people[place - 1]?.state ? [one] : [one.state, one]));
   showAll(find("ul", "board-people"), rows, (row) =>
@@ -160,7 +171,7 @@ function show({
   );
   Object.assign(find("button", "board-more"), {
     hidden: !left_out,
-    textContent: `Show more (${left_out.toLocaleString()})`,
+    textContent: t("Show more ({count})", { count: left_out }),
   });
 }
 
@@ -170,14 +181,19 @@ function draw(person) {
   const details = [staff_id, office, answered_at && time(answered_at)].filter(Boolean).join(" · ");
   const isOutdated = person.state !== "needs_help" && person.state !== "safe";
   const remarks = [
-    person.behind && `Has only version ${person.version}.`,
-    isOutdated && !!person.answered_version && `Said safe to version ${person.answered_version}.`,
-    !member && (address ? "Not in the group." : "Has not enrolled."),
-    disputed && "A revoked or uninformed device of theirs says safe.",
-    has_written && "Has written to you since.",
-    person.revoked && (answered_at ? "Revoked, so this may be a thief’s word." : "Revoked."),
-    person.signed_out && "From a signed-out device, so this may be a thief’s word.",
-    ...person.earlier.map((said) => `Also said: ${said.note} ${Object.values(said.position ?? {}).join(", ")}`),
+    person.behind && t("Has only version {version}.", { version: person.version ?? 0 }),
+    isOutdated &&
+      !!person.answered_version &&
+      t("Said safe to version {version}.", { version: person.answered_version }),
+    !member && (address ? t("Not in the group.") : t("Has not enrolled.")),
+    disputed && t("A revoked or uninformed device of theirs says safe."),
+    has_written && t("Has written to you since."),
+    person.revoked && (answered_at ? t("Revoked, so this may be a thief’s word.") : t("Revoked.")),
+    person.signed_out && t("From a signed-out device, so this may be a thief’s word."),
+    // Beside Arabic, a latitude and a longitude would change places.
+    ...person.earlier.map((said) =>
+      t("Also said: {words}", { words: `${said.note} \u2066${Object.values(said.position ?? {}).join(", ")}\u2069` }),
+    ),
   ];
   return make(
     "li",
@@ -208,12 +224,13 @@ find("button", "board-more").onclick = () => {
   refreshNow();
 };
 find("button", "remind").onclick = attempt(async () => {
-  if (!(await ask("Show the order again to all who have not answered?", "Remind"))) return;
+  if (!(await ask(t("Show the order again to all who have not answered?"), t("Remind")))) return;
   await call("RemindSilent", { number });
-  find("p", "board-state").textContent = "The reminder is queued.";
+  find("p", "board-state").textContent = t("The reminder is queued.");
 });
 find("button", "close-call").onclick = attempt(async () => {
-  if (!(await ask("Take this order off every member’s screen? Calls for help still reach you.", "Close it"))) return;
+  if (!(await ask(t("Take this order off every member’s screen? Calls for help still reach you."), t("Close it"))))
+    return;
   await call("CloseSafetyCall", { number });
 });
 find("button", "export-board").onclick = attempt(async () => {
@@ -223,8 +240,8 @@ find("button", "export-board").onclick = attempt(async () => {
 find("button", "delete-board").onclick = attempt(async () => {
   if (
     !(await ask(
-      "Delete this roll call and its answers from this device? Members keep its order unless you close it first.",
-      "Delete",
+      t("Delete this roll call and its answers from this device? Members keep its order unless you close it first."),
+      t("Delete"),
     ))
   )
     return;

@@ -1,9 +1,11 @@
 // The box to write in, and whatever has been written and is not yet in the outbox.
 
 import { call, changeGroup, unqueuedFile } from "./api.js";
+import { fromCore } from "./core-words.js";
 import { ask, attempt, find, make, showAll } from "./dom.js";
 import { addressees, detailedBy, isEmpty, keep, originals, recall, send as sendDraft } from "./drafts.js";
 import { isolated, nameOr, size } from "./format.js";
+import { t } from "./language.js";
 import { noteOf, whenNoted, writeNotes } from "./notes.js";
 
 /** @import { Conversation, Unqueued } from "./api.js" */
@@ -107,7 +109,7 @@ export function withUnsent(conversations, unqueued) {
   const all = [...conversations, ...unlisted].map((conversation) => {
     const messages = unqueuedOf(conversation.key);
     const draft = !isEmpty(draftOf(conversation.key)) && "draft";
-    const unsent = messages.some(({ problem }) => problem) ? "not sent" : messages.length ? "preparing" : draft;
+    const unsent = messages.some(({ problem }) => problem) ? "unsent" : messages.length ? "preparing" : draft;
     return { ...conversation, unsent };
   });
   return all.filter(({ key, unsent }) => unsent || keys.has(key));
@@ -136,31 +138,40 @@ export function showUnqueued() {
     make(
       "li",
       { className: `unqueued${message.problem ? " refused" : ""}` },
-      message.urgent && make("p", { className: "alarm" }, "Urgent"),
+      message.urgent && make("p", { className: "alarm" }, t("Urgent")),
       message.file_name && make("p", { className: "file" }, make("bdi", {}, message.file_name)),
-      !message.problem && make("progress", { ariaLabel: "Preparing" }),
+      !message.problem && make("progress", { ariaLabel: t("Preparing") }),
       make("p", { className: "text", dir: "auto" }, message.text),
       message.problem
         ? make(
             "p",
             { className: "meta" },
-            make("span", { className: "danger" }, message.problem.text.replace(/^(?!Not sent|Perhaps)/, "Not sent: ")),
+            make("span", { className: "danger" }, whyUnsent(message.problem)),
             !!message.problem.is_location &&
               make(
                 "button",
                 { onclick: attempt(() => call("KeepLocation", { id: message.id })) },
-                "Send with location",
+                t("Send with location"),
               ),
-            make("button", { onclick: attempt(() => takeBack(message)) }, "Edit"),
-            make("button", { onclick: attempt(() => discard(message)) }, "Discard"),
+            make("button", { onclick: attempt(() => takeBack(message)) }, t("Edit")),
+            make("button", { onclick: attempt(() => discard(message)) }, t("Discard")),
           )
         : make(
             "p",
             { className: "meta" },
-            message.id < 0 ? "Not stored yet: keep this page open" : message.id === STORED ? "Stored" : "Preparing",
+            message.id < 0
+              ? t("Not stored yet: keep this page open")
+              : message.id === STORED
+                ? t("Stored")
+                : t("Preparing"),
           ),
     ),
   );
+}
+
+/** @param {NonNullable<Unqueued["problem"]>} problem */
+function whyUnsent({ text, isUnsure }) {
+  return isUnsure ? text : t("Not sent: {reason}", { reason: fromCore(text.replace(/^Not sent: /, "")) });
 }
 
 /** @param {Unqueued} message */
@@ -173,7 +184,7 @@ async function takeBack(message) {
   };
   const since = isEmpty(draftOf(key)) ? undefined : draftOf(key);
   if ((written.file && since?.file) || (written.replaces && since?.replaces)) {
-    throw new Error("Send or remove what is in the box now, and then edit this.");
+    throw new Error(t("Send or remove what is in the box now, and then edit this."));
   }
   if (written.file && message.preparation && message.preparation !== "photo") originals.add(written.file);
   const draft = {
@@ -191,7 +202,7 @@ async function takeBack(message) {
 
 /** @param {Unqueued} message */
 async function discard(message) {
-  if (!leaving.delete(message)) await call("Discard", { id: message.id });
+  if (!leaving.delete(message)) await call(t("Discard"), { id: message.id });
   showUnqueued();
 }
 
@@ -218,8 +229,11 @@ function choose(attachment) {
  * @param {Conversation} conversation
  */
 async function join({ key, name, inviter }) {
-  const question = `${isolated(name ?? "")} is a group. ${nameOr(null, inviter)}, who is not in your contacts, added you. Join it, and send this to all its members?`;
-  if (!(await ask(question, "Join and send"))) return false;
+  const question = t(
+    "{name} is a group. {inviter}, who is not in your contacts, added you. Join it, and send this to all its members?",
+    { name: isolated(name ?? ""), inviter: nameOr(null, inviter) },
+  );
+  if (!(await ask(question, t("Join and send")))) return false;
   await changeGroup(key, "Join");
   return true;
 }
@@ -242,7 +256,7 @@ export function whenSent(onSent) {
       keepDraft(key);
       writeNotes();
     }).catch(async (error) => {
-      message.problem = { text: error.message };
+      message.problem = { text: error.message, isUnsure: error.cause === "unsure" };
       // Another tab has sent what it was edited from. The worker has now been told, and may send it all the same.
       if (!held.some(({ id }) => id === draft.replaces)) draft.replaces = undefined;
       // It goes back into the box only if that displaces nothing.
@@ -304,7 +318,11 @@ file.onchange = camera.onchange = attempt(() => {
   file.value = camera.value = "";
   if (!picked) return;
   const limit = PHOTO_TYPES.includes(picked.type) ? PHOTO_BYTES_MAX : FILE_BYTES_MAX;
-  if (picked.size > limit) throw new Error(`That file has ${size(picked.size)}, and the limit is ${limit >> 20} MiB.`);
+  if (picked.size > limit) {
+    throw new Error(
+      t("That file has {size}, and the limit is {limit} MiB.", { size: size(picked.size), limit: limit >> 20 }),
+    );
+  }
   choose(picked);
   if (open) keepDraft(open.key);
   text.focus();

@@ -1,12 +1,17 @@
 // The list of conversations.
 
+import { postWords } from "./core-words.js";
 import { find, make, showAll } from "./dom.js";
 import { nameOr, time } from "./format.js";
+import { digits, t } from "./language.js";
 
 /** @import { Conversation } from "./api.js" */
 
 /** The server stops counting here. */
 const UNREAD_MAX = 100;
+
+/** @type {Record<string, string>} */
+const UNSENT = { unsent: t("not sent"), preparing: t("preparing"), draft: t("draft") };
 
 const list = find("ul", "conversations");
 const search = find("input", "search");
@@ -45,13 +50,12 @@ export function showConversations(conversations, openKey) {
 /** @param {Conversation & {open: boolean, unsent: string | false}} conversation */
 function draw({ key, name, address, request, blocked, revoked, unread, urgent, last, group, open, unsent }) {
   const tags = [
-    group && "group",
-    blocked ? "blocked" : revoked ? "revoked" : request && "request",
-    urgent && "urgent",
-    last?.state === "refused" && "refused",
-    last?.state === "failed" && unsent !== "not sent" && "not sent",
-    group?.questions.length && "held",
-    group?.asks_your_word && "waits for you",
+    blocked ? t("blocked") : revoked ? t("revoked") : request && t("request"),
+    urgent && t("urgent"),
+    last?.state === "refused" && t("refused"),
+    last?.state === "failed" && unsent !== "unsent" && UNSENT.unsent,
+    group?.questions.length && t("held"),
+    group?.asks_your_word && t("waits for you"),
   ];
   const link = make(
     "a",
@@ -60,16 +64,26 @@ function draw({ key, name, address, request, blocked, revoked, unread, urgent, l
       "span",
       { className: "name" },
       make("bdi", {}, nameOr(name, address)),
-      ...tags.map((tag) => !!tag && make("span", { className: tag === "group" ? "tag" : "tag warning" }, tag)),
+      !!group && make("span", { className: "tag" }, t("group")),
+      ...tags.map((tag) => !!tag && make("span", { className: "tag warning" }, tag)),
     ),
     make("span", { className: "when" }, last && time(last.written_at)),
     make(
       "span",
       { className: "preview" },
-      !!unsent && !(open && unsent === "draft") && make("span", { className: "tag warning" }, unsent),
-      make("bdi", {}, last ? last.text || (last.file?.name ?? "") : "No messages yet"),
+      !!unsent && !(open && unsent === "draft") && make("span", { className: "tag warning" }, UNSENT[unsent]),
+      make(
+        "bdi",
+        {},
+        last ? (group ? postWords(last.text) : last.text) || (last.file?.name ?? "") : t("No messages yet"),
+      ),
     ),
-    unread > 0 && make("span", { className: "unread", title: "Unread" }, unread < UNREAD_MAX ? `${unread}` : "99+"),
+    unread > 0 &&
+      make(
+        "span",
+        { className: "unread", title: t("Unread") },
+        unread < UNREAD_MAX ? digits(unread) : `${digits(UNREAD_MAX - 1)}+`,
+      ),
   );
   return make("li", {}, link);
 }

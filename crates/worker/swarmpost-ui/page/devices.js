@@ -2,15 +2,18 @@
 
 import { call } from "./api.js";
 import { showBackups } from "./backups.js";
+import { fromCore } from "./core-words.js";
 import { ask, attempt, find, make, showAll, submitsOnce } from "./dom.js";
+import { day, listed } from "./format.js";
+import { t } from "./language.js";
 
 const SHUT_OUT = {
   signed_in: "",
-  signed_out: "Another device has signed this one out. Your recovery phrase signs that one out instead: see Me.",
-  revoked: "Your organisation has revoked this address. The mail on this device stays.",
+  signed_out: t("Another device has signed this one out. Your recovery phrase signs that one out instead: see Me."),
+  revoked: t("Your organisation has revoked this address. The mail on this device stays."),
 };
-const STILL_READING = "Your sign-out has not reached the network yet, so your other devices still read your mail.";
-const AWAITED = "Waiting for that device to sync. If it now shows another code, enter that one.";
+const STILL_READING = t("Your sign-out has not reached the network yet, so your other devices still read your mail.");
+const AWAITED = t("Waiting for that device to sync. If it now shows another code, enter that one.");
 const LOOK_MILLISECONDS = 3000;
 
 const form = find("form", "sign-out-form");
@@ -25,15 +28,18 @@ let knownBeforeLink;
 
 /** @param {import("./api.js").State} state */
 export function showDevices({ standing: { access, enrolment, lock_open, holds_phrase } }) {
-  const rebuff = enrolment.state === "rebuffed" ? `You are not enrolled: ${enrolment.reason}.` : "";
+  const rebuff =
+    enrolment.state === "rebuffed"
+      ? t("You are not enrolled: {reason}.", { reason: fromCore(enrolment.reason ?? "") })
+      : "";
   find("span", "shut-out").textContent = (lock_open ? "" : SHUT_OUT[access]) || rebuff;
   find("p", "holds-phrase").hidden = !holds_phrase;
   showBackups(holds_phrase);
   if (dialog.open) attempt(showOthers)();
   if (!isAsked) return;
   outcome.textContent = lock_open
-    ? "Waiting for the network…"
-    : SHUT_OUT[access] || "Your other devices are signed out.";
+    ? t("Waiting for the network…")
+    : SHUT_OUT[access] || t("Your other devices are signed out.");
 }
 
 /** @returns {Promise<{id: string, added_at: number | null, seen_at: number, has_joined: boolean}[]>} */
@@ -45,17 +51,16 @@ async function showOthers() {
     call("IsLinking"),
     /** @type {Promise<import("./api.js").Standing>} */ (call("GetStanding")),
   ]);
-  const day = (/** @type {number} */ time) => new Date(time).toLocaleDateString();
   const lines = others.map(({ added_at, seen_at, has_joined }) => {
-    const use = has_joined ? `in use as of ${day(seen_at)}` : "not heard from yet";
-    return `${added_at ? `Added on ${day(added_at)}` : "Your first device"}, ${use}`;
+    const use = has_joined ? t("in use as of {day}", { day: day(seen_at) }) : t("not heard from yet");
+    return listed([added_at ? t("Added on {day}", { day: day(added_at) }) : t("Your first device"), use]);
   });
   if (signing_out) lines.unshift(STILL_READING);
-  showAll(find("ul", "device-list"), lines.length ? lines : ["None is in use."], (line) => make("li", {}, line));
+  showAll(find("ul", "device-list"), lines.length ? lines : [t("None is in use.")], (line) => make("li", {}, line));
   const isLinked = others.some(({ id, has_joined }) => has_joined && !knownBeforeLink?.includes(id));
   isAwaited = !!knownBeforeLink && !isLinked;
-  const outcome = knownBeforeLink ? SHUT_OUT[access] || (isLinked ? "That device is linked." : AWAITED) : "";
-  find("p", "link-state").textContent = isLinking ? "Linking, as soon as the network allows…" : outcome;
+  const outcome = knownBeforeLink ? SHUT_OUT[access] || (isLinked ? t("That device is linked.") : AWAITED) : "";
+  find("p", "link-state").textContent = isLinking ? t("Linking, as soon as the network allows…") : outcome;
 }
 
 // The new device says on the worker's list that it has the keys.
@@ -72,8 +77,8 @@ find("button", "copy-network-invite").onclick = attempt(async () =>
 );
 
 submitsOnce(linkForm, async () => {
-  const question = "Is that device yours, and in front of you? Whoever has it will read your mail and write as you.";
-  if (!(await ask(question, "Link"))) return;
+  const question = t("Is that device yours, and in front of you? Whoever has it will read your mail and write as you.");
+  if (!(await ask(question, t("Link")))) return;
   const known = (await listOthers()).filter(({ has_joined }) => has_joined).map(({ id }) => id);
   await call("LinkDevice", { code: find("textarea", "device-code").value });
   linkForm.reset();

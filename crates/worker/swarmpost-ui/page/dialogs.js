@@ -3,6 +3,7 @@
 import { call, readList, changeGroup, keyText } from "./api.js";
 import { ask, attempt, find, make, showAll, submitsOnce } from "./dom.js";
 import { isolated, nameOr } from "./format.js";
+import { t } from "./language.js";
 import { drawMembers } from "./members.js";
 import { go } from "./navigation.js";
 import { listOwed } from "./owed.js";
@@ -23,15 +24,18 @@ export function showDialogs(state, open) {
   const { key, name, address, blocked, group } = open;
   const isAdmin = !!group?.you_are_admin && group.state === "active";
   const closes = isAdmin && group.leaving === "closes";
-  const groupEnding = closes ? "Close group" : "Leave group";
+  const groupEnding = closes ? t("Close group") : t("Leave group");
   const part = attempt(async () => {
     const title = isolated(nameOr(name, address));
     if (group) {
-      const closing = `Close ${title} for everyone? If it proves to have another admin, you only leave.`;
-      if (!(await ask(closes ? closing : `Leave ${title}?`, groupEnding))) return;
+      const closing = t("Close {name} for everyone? If it proves to have another admin, you only leave.", {
+        name: title,
+      });
+      if (!(await ask(closes ? closing : t("Leave {name}?", { name: title }), groupEnding))) return;
       await changeGroup(key, closes ? "Close" : "Leave");
     } else {
-      if (!blocked && !(await ask(`Block ${title}? What they send meanwhile is never shown.`, "Block"))) return;
+      const question = t("Block {name}? What they send meanwhile is never shown.", { name: title });
+      if (!blocked && !(await ask(question, t("Block")))) return;
       await readList();
       await call("SetBlocked", { person: address, blocked: !blocked });
     }
@@ -46,7 +50,7 @@ export function showDialogs(state, open) {
   find("h2", "details-title").textContent = nameOr(name, address);
   Object.assign(find("button", "part"), {
     hidden: !!group && (group.state !== "active" || (isAdmin && group.is_registrars)),
-    textContent: group ? groupEnding : blocked ? "Unblock" : "Block",
+    textContent: group ? groupEnding : blocked ? t("Unblock") : t("Block"),
     onclick: part,
   });
   const memberNames = state.conversations.filter((other) => other.address && group?.members.includes(other.address));
@@ -78,7 +82,7 @@ export function showDialogs(state, open) {
 
   const namingForm = find("form", "naming-form");
   namingForm.hidden = !!group;
-  find("button", "name-person").textContent = name ? "Rename contact" : "Add to contacts";
+  find("button", "name-person").textContent = name ? t("Rename contact") : t("Add to contacts");
   submitsOnce(namingForm, async () => {
     await call("AddContact", { name: find("input", "person-name").value, person: address });
     namingForm.reset();
@@ -86,8 +90,8 @@ export function showDialogs(state, open) {
   Object.assign(find("button", "forget"), {
     hidden: !!group || !name,
     onclick: attempt(async () => {
-      const question = `Remove ${isolated(name ?? "")} from your contacts? Your messages stay.`;
-      if (await ask(question, "Remove")) await call("RemoveContact", { person: address });
+      const question = t("Remove {name} from your contacts? Your messages stay.", { name: isolated(name ?? "") });
+      if (await ask(question, t("Remove"))) await call("RemoveContact", { person: address });
     }),
   });
 }
@@ -127,8 +131,11 @@ function opensConversation(id, create) {
 opensConversation("contact-form", async () => {
   const [name, address] = [find("input", "contact-name").value, find("textarea", "contact-address").value];
   const known = (await call("FindPerson", { person: address })).name;
-  const question = `That address is your contact ${isolated(known ?? "")}. Rename them to ${isolated(name)}?`;
-  if (known !== null && known !== name && !(await ask(question, "Rename"))) return null;
+  const question = t("That address is your contact {known}. Rename them to {name}?", {
+    known: isolated(known ?? ""),
+    name: isolated(name),
+  });
+  if (known !== null && known !== name && !(await ask(question, t("Rename")))) return null;
   return keyText(await call("AddContact", { name, person: address }));
 });
 opensConversation("group-form", async () => {

@@ -1,5 +1,7 @@
 // Building the page. Strings only ever become text nodes, so other people's words cannot become markup.
 
+import { fromCore } from "./core-words.js";
+
 /**
  * @template {keyof HTMLElementTagNameMap} Tag
  * @param {Tag} tag
@@ -8,7 +10,7 @@
  */
 export function find(tag, id) {
   const element = document.querySelector(`${tag}#${id}`);
-  if (!element) throw new Error(`the page has no ${tag}#${id}`);
+  if (!element) throw new TypeError(`the page has no ${tag}#${id}`);
   return /** @type {HTMLElementTagNameMap[Tag]} */ (element);
 }
 
@@ -103,7 +105,7 @@ export function attempt(work) {
       failure = { work, isAsked };
       // Outside an open dialog, it would be hidden from a screen reader.
       (document.querySelector("dialog[open]") ?? document.body).append(problem);
-      problem.textContent = error instanceof Error ? error.message : String(error);
+      problem.textContent = fromCore(error instanceof Error ? error.message : String(error));
       problem.showPopover();
     }
   };

@@ -2,6 +2,7 @@
 
 import { call, keepDraftFile, keyBytes, post, unqueuedFile } from "./api.js";
 import { attempt } from "./dom.js";
+import { t } from "./language.js";
 import { inTurn, noteForgotten, noteNames, noteOf, setNote, storedNote } from "./notes.js";
 
 /**
@@ -90,7 +91,7 @@ export async function recall(key) {
  */
 async function fetchFile(key, { name, mark }) {
   const found = await call("FindDraftFile", { conversation: keyBytes(key) });
-  if (!found) throw new Error(`The draft’s file “${name}” could not be kept. Attach it again.`);
+  if (!found) throw new Error(t("The draft’s file “{name}” could not be kept. Attach it again.", { name }));
   files.set(key, { file: await unqueuedFile(found.id, name), mark });
 }
 

@@ -1,12 +1,16 @@
 // Numbers, times and names as people read them.
 
-const clock = new Intl.DateTimeFormat(undefined, { timeStyle: "short" });
-const calendar = new Intl.DateTimeFormat(undefined, { month: "short", day: "numeric" });
+import { locales, plural, t } from "./language.js";
+
+const clock = new Intl.DateTimeFormat(locales, { timeStyle: "short" });
+const calendar = new Intl.DateTimeFormat(locales, { month: "short", day: "numeric" });
+const tenths = new Intl.NumberFormat(locales, { minimumFractionDigits: 1, maximumFractionDigits: 1 });
 
 /** @param {number} bytes */
 export function size(bytes) {
-  if (bytes < 1000) return `${bytes} B`;
-  return bytes < 1e6 ? `${Math.round(bytes / 1e3)} kB` : `${(bytes / 1e6).toFixed(1)} MB`;
+  if (bytes < 1000) return t("{size} B", { size: bytes });
+  if (bytes < 1e6) return t("{size} kB", { size: Math.round(bytes / 1e3) });
+  return t("{size} MB", { size: tenths.format(bytes / 1e6) });
 }
 
 /** @param {number} milliseconds A sender's clock may say anything. */
@@ -14,25 +18,42 @@ export function time(milliseconds) {
   const date = new Date(milliseconds);
   if (Number.isNaN(date.getTime())) return "";
   const today = date.toDateString() === new Date().toDateString();
-  return today ? clock.format(date) : `${calendar.format(date)}, ${clock.format(date)}`;
+  return today ? clock.format(date) : t("{day}, {time}", { day: calendar.format(date), time: clock.format(date) });
+}
+
+/** @param {number} milliseconds */
+export const day = (milliseconds) => new Date(milliseconds).toLocaleDateString(locales);
+
+/** @param {(string | number | false | null | undefined)[]} parts Those that are not empty, one after the other. */
+export function listed(parts) {
+  const present = parts.filter(Boolean).map(String);
+  return present.length ? present.reduce((first, second) => t("{first}, {second}", { first, second })) : "";
 }
 
 /**
- * @param {number} number
- * @param {string} noun
+ * @param {string} first
+ * @param {string} second
  */
-export function count(number, noun) {
-  return `${number.toLocaleString()} ${noun}${number === 1 ? "" : "s"}`;
-}
+export const both = (first, second) => t("{first} and {second}", { first, second });
+
+/**
+ * @param {string} what
+ * @param {string} why
+ */
+export const because = (what, why) => (why ? t("{what}: {why}", { what, why }) : what);
+
+/** @param {number} count */
+export const messageCount = (count) => plural(count, "{count} message", "{count} messages");
 
 /**
  * In the largest unit that is exact.
  * @param {number} seconds
  */
 export function period(seconds) {
-  const units = Object.entries({ day: 86_400, hour: 3600, minute: 60 });
-  const [unit, size] = units.find(([, size]) => seconds % size === 0) ?? ["second", 1];
-  return count(seconds / size, unit);
+  if (seconds % 86_400 === 0) return plural(seconds / 86_400, "{count} day", "{count} days");
+  if (seconds % 3600 === 0) return plural(seconds / 3600, "{count} hour", "{count} hours");
+  if (seconds % 60 === 0) return plural(seconds / 60, "{count} minute", "{count} minutes");
+  return plural(seconds, "{count} second", "{count} seconds");
 }
 
 /**
@@ -48,5 +69,5 @@ export function nameOr(name, address) {
  * @param {string} name
  */
 export function isolated(name) {
-  return `“\u2068${name}\u2069”`;
+  return t("“{name}”", { name: `\u2068${name}\u2069` });
 }

@@ -3,10 +3,12 @@
 import { showBoard } from "./board.js";
 import { withUnsent } from "./composer.js";
 import { showConversations } from "./conversations.js";
+import { fromCore } from "./core-words.js";
 import { showDevices } from "./devices.js";
 import { showDialogs } from "./dialogs.js";
 import { attempt, find } from "./dom.js";
 import "./focus.js";
+import "./language-choice.js";
 import { go, openKey, whenMoved } from "./navigation.js";
 import { showNeeds } from "./needs.js";
 import { loadNotes } from "./notes.js";
@@ -68,7 +70,7 @@ for (;;) {
     [state, trouble] = [next ?? state, undefined];
     if (next) await draw();
   } catch (error) {
-    trouble = error instanceof Error ? error.message : String(error);
+    trouble = fromCore(error instanceof Error ? error.message : String(error));
     showLink(false, trouble);
     // The web app's next request waits for its core by itself.
     if (Object(error).cause !== "no core") pause = RETRY_MILLISECONDS;

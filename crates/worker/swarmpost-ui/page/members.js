@@ -2,7 +2,8 @@
 
 import { call, changeGroup } from "./api.js";
 import { ask, attempt, make } from "./dom.js";
-import { count, isolated, nameOr } from "./format.js";
+import { isolated, nameOr } from "./format.js";
+import { plural, t } from "./language.js";
 
 /** @import { Group, State } from "./api.js" */
 
@@ -15,10 +16,10 @@ import { count, isolated, nameOr } from "./format.js";
 export function drawMembers(state, key, group, isAdmin) {
   const { admins, posters, members, member_count, state: membership } = group;
   // The last list that came has the worker in it, and no later one will come.
-  if (membership === "removed") return make("p", {}, "You were removed, so this device cannot tell who is in it.");
+  if (membership === "removed") return make("p", {}, t("You were removed, so this device cannot tell who is in it."));
   if (membership === "left" || membership === "closed")
-    return make("p", {}, "This device no longer follows who is in it.");
-  const names = new Map(state.conversations.map(({ address, name }) => [address, name])).set(state.address, "You");
+    return make("p", {}, t("This device no longer follows who is in it."));
+  const names = new Map(state.conversations.map(({ address, name }) => [address, name])).set(state.address, t("You"));
   /**
    * @param {string} verb
    * @param {string} question
@@ -30,22 +31,25 @@ export function drawMembers(state, key, group, isAdmin) {
   const drawOne = (member) => {
     const name = nameOr(names.get(member), member);
     const [admin, poster] = [admins.includes(member), posters.includes(member)];
-    const posting = group.announce ? "post here and call rolls" : "call rolls here";
+    const who = { name: isolated(name) };
+    const [allowing, ending] = group.announce
+      ? [t("Let {name} post here and call rolls?", who), t("No longer let {name} post here and call rolls?", who)]
+      : [t("Let {name} call rolls here?", who), t("No longer let {name} call rolls here?", who)];
     const changes = [
-      admin && offer("End admin", `Stop ${isolated(name)} from changing this group?`, { Demote: [member] }),
+      admin && offer(t("End admin"), t("Stop {name} from changing this group?", who), { Demote: [member] }),
       !admin &&
         !group.is_registrars &&
-        offer("Make admin", `Let ${isolated(name)} change this group, and remove you from it?`, { Promote: [member] }),
-      poster && offer("End poster", `No longer let ${isolated(name)} ${posting}?`, { RemovePosters: [member] }),
-      !admin && !poster && offer("Make poster", `Let ${isolated(name)} ${posting}?`, { AddPosters: [member] }),
-      offer("Remove", `Remove ${isolated(name)} from this group?`, { Remove: [member] }),
+        offer(t("Make admin"), t("Let {name} change this group, and remove you from it?", who), { Promote: [member] }),
+      poster && offer(t("End poster"), ending, { RemovePosters: [member] }),
+      !admin && !poster && offer(t("Make poster"), allowing, { AddPosters: [member] }),
+      offer(t("Remove"), t("Remove {name} from this group?", who), { Remove: [member] }),
     ];
     return make(
       "li",
       { title: member },
       make("bdi", {}, name),
-      admin && make("span", { className: "tag" }, "admin"),
-      poster && make("span", { className: "tag" }, "poster"),
+      admin && make("span", { className: "tag" }, t("admin")),
+      poster && make("span", { className: "tag" }, t("poster")),
       ...(isAdmin && member !== state.address ? changes : []),
     );
   };
@@ -57,13 +61,17 @@ export function drawMembers(state, key, group, isAdmin) {
   const onsubmit = attempt(async () => {
     found.replaceChildren(drawOne((await call("FindPerson", { person: person.value })).address));
   });
-  const label = make("label", {}, "Change a member, by name or address", person);
+  const label = make("label", {}, t("Change a member, by name or address"), person);
   const known = [...new Set([...admins, ...posters])];
-  const unlisted = make("li", {}, `${count(member_count - known.length, "member")} not listed`);
+  const unlisted = make(
+    "li",
+    {},
+    plural(member_count - known.length, "{count} member not listed", "{count} members not listed"),
+  );
   return make(
     "div",
     {},
     make("ul", {}, ...known.map(drawOne), unlisted),
-    isAdmin && make("form", { onsubmit }, label, make("button", {}, "Find"), found),
+    isAdmin && make("form", { onsubmit }, label, make("button", {}, t("Find")), found),
   );
 }

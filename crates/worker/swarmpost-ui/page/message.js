@@ -1,8 +1,10 @@
 // One message, with its file and its state.
 
 import { call, fileOf } from "./api.js";
+import { fromCore, postWords } from "./core-words.js";
 import { ask, attempt, make } from "./dom.js";
-import { isolated, nameOr, period, size, time } from "./format.js";
+import { because, isolated, nameOr, period, size, time } from "./format.js";
+import { t } from "./language.js";
 import { bestOf, picture } from "./picture.js";
 import { save } from "./save.js";
 import { shell } from "./shell.js";
@@ -11,13 +13,13 @@ import { view } from "./viewer.js";
 /** @import { Attachment, Entry } from "./api.js" */
 
 const STATES = {
-  received: "From another of your devices",
-  queued: "Queued",
-  unknown: "Not confirmed yet, trying again",
-  refused: "Refused",
-  saved: "✓ Saved",
-  cancelled: "Cancelled",
-  failed: "Damaged on this device: send it again",
+  received: t("From another of your devices"),
+  queued: t("Queued"),
+  unknown: t("Not confirmed yet, trying again"),
+  refused: t("Refused"),
+  saved: t("✓ Saved"),
+  cancelled: t("Cancelled"),
+  failed: t("Damaged on this device: send it again"),
 };
 
 /**
@@ -25,55 +27,57 @@ const STATES = {
  * @param {{inGroup: boolean, me: string, isOver: boolean}} where It `isOver` if the worker is out of that group.
  */
 export function drawMessage(entry, where) {
-  const { row, from, from_name, text, cut, written_at, state, resend, reason, file } = entry;
+  const { row, from, from_name, text, cut, written_at, state, resend, file } = entry;
+  const reason = fromCore(entry.reason ?? "");
   const urgent = entry.urgent && !entry.superseded;
   const { inGroup, me, isOver } = where;
   const mine = state !== "received" || (inGroup && from === me);
-  const owner = isolated(entry.doubted_name ?? "its owner");
+  const owner = isolated(entry.doubted_name ?? t("its owner"));
   const doubts = {
-    revoked: `This address is revoked. It was that of ${owner}.`,
-    signed_out: `From a device that ${owner} has signed out.`,
-    unchecked: `Not known to be from ${owner}.`,
+    revoked: t("This address is revoked. It was that of {owner}.", { owner }),
+    signed_out: t("From a device that {owner} has signed out.", { owner }),
+    unchecked: t("Not known to be from {owner}.", { owner }),
   };
   let label = STATES[state];
-  if (state === "refused") label = `Refused: ${reason}${isOver ? "" : ". Trying again"}`;
-  if (state === "unknown" && reason) label += `: ${reason}`;
-  if (state === "failed" && reason) label = `Not sent: ${reason}`;
-  if (state === "cancelled" && reason) label = `Stopped, but ${reason}`;
+  if (state === "refused") label = isOver ? because(label, reason) : t("Refused: {reason}. Trying again", { reason });
+  if (state === "unknown") label = because(label, reason);
+  if (state === "failed" && reason) label = t("Not sent: {reason}", { reason });
+  if (state === "cancelled" && reason) label = t("Stopped, but {reason}", { reason });
   const remove = attempt(async () => {
-    if (!(await ask("Delete this message from this device?", "Delete"))) return;
+    if (!(await ask(t("Delete this message from this device?"), t("Delete")))) return;
     const staying = await shell.erase(row);
-    if (staying.length) throw new Error(`Deleted, but these files stay, and may still hold it: ${staying.join(", ")}`);
+    const files = staying.join(", ");
+    if (files) throw new Error(t("Deleted, but these files stay, and may still hold it: {files}", { files }));
   });
   const unsent = ["queued", "unknown", "refused"].includes(resend ?? state);
-  if (resend && unsent) label += `, sending again${reason ? `: ${reason}` : ""}`;
-  if (resend === "failed" && reason) label = `Not sent again: ${reason}`;
+  if (resend && unsent) label = because(t("{state}, sending again", { state: label }), reason);
+  if (resend === "failed" && reason) label = t("Not sent again: {reason}", { reason });
   return make(
     "li",
     {
       id: `m${row}`,
       className: `message ${state}${mine ? " mine" : ""}${urgent ? " urgent" : ""}${entry.superseded ? " superseded" : ""}`,
     },
-    entry.superseded && make("p", { className: "warning" }, "This order no longer stands"),
-    urgent && make("p", { className: "alarm" }, "Urgent"),
+    entry.superseded && make("p", { className: "warning" }, t("This order no longer stands")),
+    urgent && make("p", { className: "alarm" }, t("Urgent")),
     inGroup && !mine && make("p", { className: "sender", title: from }, make("bdi", {}, nameOr(from_name, from))),
     !!entry.doubt && make("p", { className: "warning" }, doubts[entry.doubt]),
     file && drawFile(entry, file),
-    unsent && !!file?.done_bytes && make("progress", { value: file.done_bytes / file.bytes, ariaLabel: "Sending" }),
-    text !== "" && make("p", { className: "text", dir: "auto" }, text, !!cut && "…"),
-    !!cut && make("button", { onclick: attempt(() => saveText(row)) }, "Save the whole text"),
+    unsent && !!file?.done_bytes && make("progress", { value: file.done_bytes / file.bytes, ariaLabel: t("Sending") }),
+    text !== "" && make("p", { className: "text", dir: "auto" }, inGroup ? postWords(text) : text, !!cut && "…"),
+    !!cut && make("button", { onclick: attempt(() => saveText(row)) }, t("Save the whole text")),
     make(
       "p",
       { className: "meta" },
       time(written_at),
-      !!entry.disappears_after && ` · Disappears after ${period(entry.disappears_after)}`,
+      !!entry.disappears_after && ` · ${t("Disappears after {period}", { period: period(entry.disappears_after) })}`,
       mine && make("span", { className: state === "refused" ? "danger" : "" }, ` · ${label}`),
       resend === "failed" &&
         file?.state !== "deleted" &&
-        make("button", { onclick: attempt(() => call("Resend", { row })) }, "Send again"),
+        make("button", { onclick: attempt(() => call("Resend", { row })) }, t("Send again")),
       unsent
-        ? make("button", { onclick: attempt(() => call("Cancel", { row })) }, "Cancel")
-        : make("button", { className: "quiet delete", tabIndex: -1, onclick: remove }, "Delete"),
+        ? make("button", { onclick: attempt(() => call(t("Cancel"), { row })) }, t("Cancel"))
+        : make("button", { className: "quiet delete", tabIndex: -1, onclick: remove }, t("Delete")),
     ),
   );
 }
@@ -113,21 +117,22 @@ function drawFile(entry, { name, bytes, done_bytes, state, expires_at, reason, m
     const onclick = attempt(async () => save(await fileOf(row), name));
     box.append(make("button", { className: "save", onclick }, ...title));
   } else if (state === "fetching") {
-    box.append(...title, make("progress", { value: done_bytes / bytes, ariaLabel: "Fetching" }));
-    box.append(make("button", { className: "quiet", onclick: fetchNow }, "Get this first"));
+    box.append(...title, make("progress", { value: done_bytes / bytes, ariaLabel: t("Fetching") }));
+    box.append(make("button", { className: "quiet", onclick: fetchNow }, t("Get this first")));
   } else if (state === "waiting") {
-    box.append(...title, make("button", { onclick: fetchNow }, "Fetch"));
-    if (expires_at) box.append(make("p", { className: "warning" }, `Expires ${time(expires_at)}`));
+    box.append(...title, make("button", { onclick: fetchNow }, t("Fetch")));
+    if (expires_at) box.append(make("p", { className: "warning" }, t("Expires {time}", { time: time(expires_at) })));
   } else if (state === "deleted") {
-    box.append(...title, make("p", {}, "Deleted from this device"));
+    box.append(...title, make("p", {}, t("Deleted from this device")));
   } else {
-    const why = `No longer available${reason ? `: ${reason}` : ""}. Ask for it to be sent again.`;
+    const gone = because(t("No longer available"), fromCore(reason ?? ""));
+    const why = t("{gone}. Ask for it to be sent again.", { gone });
     box.append(...title, make("p", { className: "warning" }, why));
     const onclick = attempt(async () => {
       await fileOf(row);
       await call("NoteUnpacking", { row, worked: true });
     });
-    if (may_unpack) box.append(make("button", { onclick }, "Try again"));
+    if (may_unpack) box.append(make("button", { onclick }, t("Try again")));
   }
   return box;
 }

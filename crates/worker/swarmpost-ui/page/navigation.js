@@ -1,5 +1,8 @@
 // Which conversation is open. The URL's fragment names it, and a phone's back button leads to the list and then out.
 
+// The web app first takes an invite out of the fragment.
+import "./shell.js";
+
 /** Marks the entry of the browser's history that has the list before it. */
 const OPENED = "opened";
 

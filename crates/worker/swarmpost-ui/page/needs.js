@@ -1,8 +1,9 @@
 // What needs the worker, in one list.
 
 import { openBoard } from "./board.js";
+import { postWords } from "./core-words.js";
 import { find, make, showAll } from "./dom.js";
-import { count } from "./format.js";
+import { plural, t } from "./language.js";
 import { go } from "./navigation.js";
 import { aimAt } from "./thread.js";
 
@@ -26,7 +27,7 @@ let needs = [];
 export function showNeeds(latest) {
   needs = latest;
   button.hidden = needs.length === 0;
-  button.textContent = `What needs me (${needs.length})`;
+  button.textContent = t("What needs me ({count})", { count: needs.length });
   if (button.hidden) dialog.close();
   showAll(list, dialog.open ? needs : [], draw);
 }
@@ -34,12 +35,12 @@ export function showNeeds(latest) {
 /** @param {Need} need */
 function draw({ kind, key, name, count: many, row, text, roll_call }) {
   const what = {
-    help: `${many.toLocaleString()} in need of help`,
-    mailbox_full: "Your mailbox is full",
-    roll_call: "Roll call",
-    refused_answer: "Your answer is refused",
-    urgent: count(many, "urgent message"),
-    refused: count(many, "refused message"),
+    help: plural(many, "{count} in need of help", "{count} in need of help"),
+    mailbox_full: t("Your mailbox is full"),
+    roll_call: t("Roll call"),
+    refused_answer: t("Your answer is refused"),
+    urgent: plural(many, "{count} urgent message", "{count} urgent messages"),
+    refused: plural(many, "{count} refused message", "{count} refused messages"),
   }[kind];
   const onclick = () => {
     dialog.close();
@@ -48,7 +49,7 @@ function draw({ kind, key, name, count: many, row, text, roll_call }) {
     if (row !== null) aimAt(key, row);
     go(key);
   };
-  const about = kind === "mailbox_full" ? ["Make room"] : [name, text];
+  const about = kind === "mailbox_full" ? [t("Make room")] : [name, postWords(text)];
   const lines = [make("strong", { className: "warning" }, what), ...about.map((line) => make("bdi", {}, line))];
   return make("li", {}, make("button", { type: "button", onclick }, ...lines));
 }

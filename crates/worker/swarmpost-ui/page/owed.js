@@ -1,8 +1,10 @@
 // What this device still has to do for its groups, and the changes that wait for the worker's answer.
 
 import { call, changeGroup } from "./api.js";
+import { fromCore } from "./core-words.js";
 import { ask, attempt, find, make, showAll } from "./dom.js";
-import { isolated } from "./format.js";
+import { because, isolated } from "./format.js";
+import { t } from "./language.js";
 
 /** @import { Conversation, Owed, State } from "./api.js" */
 
@@ -20,7 +22,7 @@ const offered = new Set();
 export async function showOwed({ progress, conversations }, open) {
   openKey = open?.key;
   find("button", "show-owed").hidden = progress.owed + progress.held === 0;
-  const questions = open?.group?.questions ?? [];
+  const questions = open?.group?.questions.map(fromCore) ?? [];
   find("div", "held").hidden = questions.length === 0;
   // Only an admin can make a change. One who has asked to leave still is one.
   find("button", "confirm-held").hidden = !open?.group?.you_are_admin && open?.group?.state !== "left";
@@ -40,8 +42,8 @@ function showLoss(open) {
   find("button", "vouch").hidden = !isAsked;
   find("button", "go-on").hidden = isAsked;
   find("span", "after-loss-text").textContent = isAsked
-    ? "The network has lost data, which may have let a removed person back in. Posts here wait for your word."
-    : "Somebody who is out may still have the key, so your posts here wait.";
+    ? t("The network has lost data, which may have let a removed person back in. Posts here wait for your word.")
+    : t("Somebody who is out may still have the key, so your posts here wait.");
 }
 
 /**
@@ -52,8 +54,11 @@ function offerToGoOn({ key, name, request, group }) {
   const row = group?.urgent_waits;
   if (!row || request || offered.has(row) || find("dialog", "question").open) return;
   offered.add(row);
-  const question = `Your urgent post to ${isolated(name ?? "")} has not gone, since somebody who has left or been revoked might read it. Send it anyway, with the others that wait there?`;
-  attempt(async () => (await ask(question, "Send anyway")) && changeGroup(key, "Join"))();
+  const question = t(
+    "Your urgent post to {group} has not gone, since somebody who has left or been revoked might read it. Send it anyway, with the others that wait there?",
+    { group: isolated(name ?? "") },
+  );
+  attempt(async () => (await ask(question, t("Send anyway"))) && changeGroup(key, "Join"))();
 }
 
 /** A large group's list is slow to make, so it is fetched only for a dialog that shows it. */
@@ -64,30 +69,33 @@ export async function listOwed() {
   const all = await call("ListOwed", { group: null });
   if (thisLoad !== loads) return;
   /** @param {Owed} one */
-  const words = ({ held, text }) => (held ? `For your answer: ${text}` : `Waiting: ${text}`);
+  const words = ({ held, text }) => because(held ? t("For your answer") : t("Waiting"), fromCore(text));
   const lines = all.map((one) => (one.group ? `${isolated(one.group)} · ${words(one)}` : words(one)));
   /** @param {string} line */
   const draw = (line) => make("li", {}, line);
-  showAll(find("ul", "owed-list"), lines.length ? lines : ["Nothing waits."], draw);
+  showAll(find("ul", "owed-list"), lines.length ? lines : [t("Nothing waits.")], draw);
   showAll(find("ul", "group-owed"), all.filter(({ key }) => key === openKey).map(words), draw);
 }
 
 find("button", "confirm-held").onclick = attempt(() => changeGroup(openKey, "Confirm"));
 find("button", "cancel-held").onclick = attempt(async () => {
   const key = openKey;
-  const question =
-    "Give up what is held? Posts that wait behind a removal then go, to that person too. Those from before you were added again are cancelled.";
-  if (await ask(question, "Give up")) await changeGroup(key, "Cancel");
+  const question = t(
+    "Give up what is held? Posts that wait behind a removal then go, to that person too. Those from before you were added again are cancelled.",
+  );
+  if (await ask(question, t("Give up"))) await changeGroup(key, "Cancel");
 });
 find("button", "vouch").onclick = attempt(async () => {
   const key = openKey;
-  const question =
-    "Has each of your devices that changed this group connected since the loss, and is nobody whom you removed among its members?";
-  if (await ask(question, "Vouch")) await changeGroup(key, "Vouch");
+  const question = t(
+    "Has each of your devices that changed this group connected since the loss, and is nobody whom you removed among its members?",
+  );
+  if (await ask(question, t("Vouch"))) await changeGroup(key, t("Vouch"));
 });
 find("button", "go-on").onclick = attempt(async () => {
   const key = openKey;
-  const question =
-    "Send without waiting? Your posts then go to all who are listed as members, even one who was removed.";
-  if (await ask(question, "Send anyway")) await changeGroup(key, "Join");
+  const question = t(
+    "Send without waiting? Your posts then go to all who are listed as members, even one who was removed.",
+  );
+  if (await ask(question, t("Send anyway"))) await changeGroup(key, "Join");
 });

@@ -2,6 +2,7 @@
 
 import { fileOf, previewOf, sketchOf } from "./api.js";
 import { find, make } from "./dom.js";
+import { t } from "./language.js";
 
 /** @import { Entry } from "./api.js" */
 /** @typedef {{kind: "photo" | "sketch" | "preview", alt: string, load: () => Promise<Blob>, otherwise?: Source}} Source */
@@ -37,8 +38,14 @@ export function bestOf({ row, file, legible }) {
   }
   if (!file?.preview) return undefined;
   /** @type {Source} */
-  const otherwise = { kind: "preview", alt: `Preview of ${file.name}`, load: () => previewOf(row) };
-  if (legible) return { kind: "sketch", alt: `${file.name}, still arriving`, load: () => sketchOf(row), otherwise };
+  const otherwise = { kind: "preview", alt: t("Preview of {name}", { name: file.name }), load: () => previewOf(row) };
+  if (legible)
+    return {
+      kind: "sketch",
+      alt: t("{name}, still arriving", { name: file.name }),
+      load: () => sketchOf(row),
+      otherwise,
+    };
   return otherwise;
 }
 

@@ -2,8 +2,10 @@
 
 import { call, keyBytes } from "./api.js";
 import { asOf, openBoard } from "./board.js";
+import { fromCore } from "./core-words.js";
 import { attempt, find, make, showAll, submitsOnce } from "./dom.js";
 import { isolated, nameOr, time } from "./format.js";
+import { plural, t } from "./language.js";
 
 /**
  * @typedef {{latitude: number, longitude: number}} Position
@@ -75,37 +77,44 @@ const button = (words, work, className = "") =>
 /** @param {RollCall} one */
 function draw(one) {
   const { number, version, yours, answer, closed, corrected_at } = one;
-  const caller = yours ? "Your roll call" : `Roll call by ${isolated(nameOr(one.from_name, one.from))}`;
+  const names = { name: isolated(nameOr(one.from_name, one.from)), group: isolated(one.group ?? "") };
+  const title = yours ? t("Your roll call in {group}", names) : t("Roll call by {name} in {group}", names);
   // The caller must not lose the note and position of somebody who still needs help.
   const need = answer?.needs_help ? answer : { note: "", position: null };
   /** @param {Answer} answer */
   const give = (answer) => call("AnswerSafetyCall", { number, version, answer });
   const stands = !closed && one.replaced_by === null;
   const buttons = yours
-    ? [button("Board", () => openBoard(number))]
+    ? [button(t("Board"), () => openBoard(number))]
     : answer && !one.open
-      ? [answer.state === "waiting" && button("Send now", sendNow), button("Change or add", () => askForAnswer(one))]
+      ? [
+          answer.state === "waiting" && button(t("Send now"), sendNow),
+          button(t("Change or add"), () => askForAnswer(one)),
+        ]
       : [
-          stands && button("I am safe", () => give({ needs_help: false, note: "", position: null }), "primary"),
+          stands && button(t("I am safe"), () => give({ needs_help: false, note: "", position: null }), "primary"),
           button(
-            answer?.needs_help ? "I still need help" : "I need help",
+            answer?.needs_help ? t("I still need help") : t("I need help"),
             () => give({ needs_help: true, note: need.note, position: need.position }),
             stands ? "primary alarm" : "",
           ),
-          button("More…", () => askForAnswer(one)),
+          button(t("More…"), () => askForAnswer(one)),
         ];
   const isAlarming = one.in_need > 0 || answer?.state === "queued" || answer?.state === "refused";
   const isTold = yours ? closed && hasLeft(one) : true;
   const change = closed
-    ? "Closed: its order no longer stands."
+    ? t("Closed: its order no longer stands.")
     : !stands
-      ? "A later roll call has taken its place."
-      : corrected_at && `Corrected ${time(corrected_at)}.${one.open && answer ? " Please answer again." : ""}`;
-  const gone = corrected_at ? "Its words are not on this device." : "Are you safe?";
+      ? t("A later roll call has taken its place.")
+      : corrected_at &&
+        (one.open && answer
+          ? t("Corrected {time}. Please answer again.", { time: time(corrected_at) })
+          : t("Corrected {time}.", { time: time(corrected_at) }));
+  const gone = corrected_at ? t("Its words are not on this device.") : t("Are you safe?");
   return make(
     "section",
     { className: one.open ? "open" : "" },
-    make("h2", {}, `${caller} in ${isolated(one.group ?? "")} · ${time(one.called_at)}`),
+    make("h2", {}, `${title} · ${time(one.called_at)}`),
     isTold && !!change && make("p", { className: stands ? "danger" : "" }, change),
     !yours &&
       stands &&
@@ -121,20 +130,24 @@ const hasLeft = ({ state }) => [null, "saved", "received"].includes(state);
 /** @param {RollCall} one */
 function standing(one) {
   const { yours, state, in_need, answer } = one;
-  const unsent = state === "cancelled" || state === "failed" ? "Not sent." : "Not sent yet.";
-  if (in_need > 0) return `${in_need.toLocaleString()} in need of help ${asOf(one)}. ${hasLeft(one) ? "" : unsent}`;
+  const unsent = state === "cancelled" || state === "failed" ? t("Not sent.") : t("Not sent yet.");
+  const when = asOf(one);
+  if (in_need > 0) {
+    const need = plural(in_need, "{count} in need of help {when}.", "{count} in need of help {when}.", { when });
+    return `${need} ${hasLeft(one) ? "" : unsent}`;
+  }
   if (yours && !hasLeft(one)) return unsent;
-  if (yours) return one.as_of ? `No call for help ${asOf(one)}.` : "No answers have been fetched.";
-  if (one.open && answer?.state === "saved") return answer.needs_help ? "Your call for help stands." : "";
+  if (yours) return one.as_of ? t("No call for help {when}.", { when }) : t("No answers have been fetched.");
+  if (one.open && answer?.state === "saved") return answer.needs_help ? t("Your call for help stands.") : "";
   if (!answer) return "";
   const fate = {
-    waiting: `It leaves by ${time((answer.leaves_at ?? 0) + 60_000)}.`,
-    queued: "Not sent yet: keep this open.",
-    withheld: "Not sent, since the caller is revoked.",
-    refused: `Refused: ${answer.reason}.`,
-    saved: "That is saved for them.",
+    waiting: t("It leaves by {time}.", { time: time((answer.leaves_at ?? 0) + 60_000) }),
+    queued: t("Not sent yet: keep this open."),
+    withheld: t("Not sent, since the caller is revoked."),
+    refused: t("Refused: {reason}.", { reason: fromCore(answer.reason ?? "") }),
+    saved: t("That is saved for them."),
   }[answer.state];
-  return `You ${answer.needs_help ? "need help" : "are safe"}. ${fate}`;
+  return `${answer.needs_help ? t("You need help.") : t("You are safe.")} ${fate}`;
 }
 
 /** @param {RollCall} one */
@@ -154,10 +167,10 @@ function askForAnswer({ number, version, answer }) {
 }
 
 find("button", "locate").onclick = attempt(async () => {
-  place.placeholder = "Locating…";
+  place.placeholder = t("Locating…");
   /** @type {GeolocationPosition} */
   const { coords } = await new Promise((resolve, reject) => {
-    const fail = () => reject(new Error("This device gave no position. Type it, or say in the note where you are."));
+    const fail = () => reject(new Error(t("This device gave no position. Type it, or say in the note where you are.")));
     navigator.geolocation.getCurrentPosition(resolve, fail, {
       enableHighAccuracy: true,
       timeout: LOCATING_MILLISECONDS,
@@ -173,7 +186,7 @@ find("button", "locate").onclick = attempt(async () => {
 function askForOrder(key, name) {
   const [dialog, form] = [find("dialog", "calling"), find("form", "order-form")];
   find("dialog", "details").close();
-  find("h2", "calling-title").textContent = `Roll call in ${isolated(name)}`;
+  find("h2", "calling-title").textContent = t("Roll call in {group}", { group: isolated(name) });
   form.reset();
   submitsOnce(form, async () => {
     await call("StartSafetyCall", { group: { Key: keyBytes(key) }, order: find("textarea", "order").value });

@@ -2,12 +2,13 @@
 
 import { call } from "./api.js";
 import { ask, attempt, find } from "./dom.js";
+import { t } from "./language.js";
 
 const STATES = {
   enough: "",
-  little: "Your mailbox is nearly full, and may refuse large files.",
-  only_short: "Your mailbox is full, and takes only short messages for a while.",
-  exhausted: "Your mailbox is full, and refuses all mail, even calls for help.",
+  little: t("Your mailbox is nearly full, and may refuse large files."),
+  only_short: t("Your mailbox is full, and takes only short messages for a while."),
+  exhausted: t("Your mailbox is full, and refuses all mail, even calls for help."),
 };
 const POLL_MILLISECONDS = 200;
 
@@ -29,9 +30,10 @@ async function finish(request) {
 }
 
 button.onclick = attempt(async () => {
-  const question =
-    "Delete from the network the mail that this device has fetched? It stays here, but your other devices and a restore cannot fetch it any more.";
-  if (!(await ask(question, "Make room"))) return;
+  const question = t(
+    "Delete from the network the mail that this device has fetched? It stays here, but your other devices and a restore cannot fetch it any more.",
+  );
+  if (!(await ask(question, t("Make room")))) return;
   button.disabled = true;
   try {
     await finish("DropFetched");

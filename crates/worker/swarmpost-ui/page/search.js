@@ -3,6 +3,7 @@
 import { call } from "./api.js";
 import { attempt, find, make, showAll } from "./dom.js";
 import { isolated, nameOr, time } from "./format.js";
+import { t } from "./language.js";
 import { go } from "./navigation.js";
 import { aimAt } from "./thread.js";
 
@@ -54,26 +55,30 @@ async function search(sought) {
     if (sought !== words) return;
     hits.push(...step.hits);
     before = step.next;
-    if (before === null || hits.length > limit) return show(hits, hits.length ? "Messages with" : "No message has");
-    if (hits.length > find("ul", "hits").children.length) show(hits, "Searching for");
+    if (before === null || hits.length > limit) return show(hits, true);
+    if (hits.length > find("ul", "hits").children.length) show(hits, false);
   }
 }
 
 /**
  * @param {Hit[]} hits
- * @param {string} state
+ * @param {boolean} isDone
  */
-function show(hits, state) {
+function show(hits, isDone) {
+  const sought = { words: isolated(words) };
+  const outcome = hits.length ? t("Messages with {words}", sought) : t("No message has {words}", sought);
   find("section", "found").hidden = !words;
-  find("p", "found-text").textContent = words && `${state} ${isolated(words)}`;
+  find("p", "found-text").textContent = words && (isDone ? outcome : t("Searching for {words}", sought));
   find("button", "more-hits").hidden = hits.length <= limit;
   showAll(find("ul", "hits"), hits.slice(0, limit), draw);
 }
 
 /** @param {Hit} hit */
 function draw({ row, conversation, excerpt, group, to, to_name, from, from_name, state, written_at, file }) {
-  const author = state === "received" ? nameOr(from_name, from) : "You";
-  const place = group ? ` in ${isolated(group)}` : to ? ` to ${isolated(nameOr(to_name, to))}` : "";
+  const author = state === "received" ? nameOr(from_name, from) : t("You");
+  const place = group
+    ? t("in {group}", { group: isolated(group) })
+    : to && t("to {name}", { name: isolated(nameOr(to_name, to)) });
   const onclick = () => {
     // The hits stay, and the conversations come back with their new mail.
     box.value = "";
@@ -83,7 +88,11 @@ function draw({ row, conversation, excerpt, group, to, to_name, from, from_name,
   const button = make(
     "button",
     { type: "button", onclick },
-    make("span", { className: "name" }, make("bdi", { dir: "ltr" }, make("bdi", {}, author), place)),
+    make(
+      "span",
+      { className: "name" },
+      make("bdi", { dir: document.dir }, make("bdi", {}, author), place && ` ${place}`),
+    ),
     make("span", { className: "when" }, time(written_at)),
     make("span", { className: "excerpt", dir: "auto" }, excerpt[0], make("mark", {}, excerpt[1]), excerpt[2]),
     !!file && make("span", { className: "excerpt", dir: "auto" }, file.name),
@@ -94,7 +103,7 @@ function draw({ row, conversation, excerpt, group, to, to_name, from, from_name,
 /** @param {string} next */
 function seek(next) {
   [words, limit] = [next, PAGE_HITS];
-  show([], "Searching for");
+  show([], false);
   clearTimeout(typing);
   typing = setTimeout(refresh, TYPING_MILLISECONDS);
 }

@@ -1,5 +1,7 @@
 // The link stays in the browser's history. So the page gives the program a new secret, and puts that in no link.
 
+import { CHOICE } from "./language.js";
+
 const SECRET_BYTES = 16;
 
 const bytes = crypto.getRandomValues(new Uint8Array(SECRET_BYTES));
@@ -10,7 +12,7 @@ const secret = await navigator.locks
   .request("secret", () => {
     const kept = localStorage.getItem(location.pathname);
     if (kept) return kept;
-    localStorage.clear();
+    for (const name of Object.keys(localStorage)) if (name !== CHOICE) localStorage.removeItem(name);
     localStorage.setItem(location.pathname, chosen);
     return chosen;
   })

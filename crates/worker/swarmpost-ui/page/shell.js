@@ -1,5 +1,6 @@
 // The shell of `swarmpost ui`: the core is in a program that serves this page. The web app has `app/shell.js` instead.
 
+import { t } from "./language.js";
 import { CLAIM, ROOT } from "./secret.js";
 
 let isClaimed = false;
@@ -19,7 +20,7 @@ async function request(path, options) {
  */
 async function reach(url, options) {
   const response = await fetch(url, options).catch(() => {
-    throw new Error("Swarmpost has stopped. Run “swarmpost ui” again, and open the link that it prints.");
+    throw new Error(t("Swarmpost has stopped. Run “swarmpost ui” again, and open the link that it prints."));
   });
   if (!response.ok) throw new Error(await response.text(), { cause: response.status });
   return response;
@@ -55,7 +56,7 @@ export const shell = {
   async wipe() {
     /** @type {string[]} */
     const staying = await (await request("wipe", { method: "POST" })).json();
-    const text = ["This device is wiped.", ...staying.map((path) => `${path} stays.`)].join("\n");
+    const text = [t("This device is wiped."), ...staying.map((path) => t("{path} stays.", { path }))].join("\n");
     // What was shown is still in this page's memory.
     window.onbeforeunload = null;
     location.replace(URL.createObjectURL(new Blob([text], { type: "text/plain;charset=utf-8" })));
@@ -73,7 +74,9 @@ export const shell = {
       // With no answer, the program may have stored it just before it ended.
       throw error.cause
         ? error
-        : new Error(`Perhaps not sent. ${error.message} Look there before you send this again.`);
+        : new Error(t("Perhaps not sent. {why} Look there before you send this again.", { why: error.message }), {
+            cause: "unsure",
+          });
     });
   },
 };

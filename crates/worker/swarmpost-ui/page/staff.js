@@ -1,8 +1,10 @@
 // Colleagues, and all that a registrar does.
 
 import { call, keyText } from "./api.js";
+import { fromCore } from "./core-words.js";
 import { ask, attempt, find, make, showAll } from "./dom.js";
-import { isolated } from "./format.js";
+import { because, isolated } from "./format.js";
+import { t } from "./language.js";
 import { go } from "./navigation.js";
 
 /**
@@ -24,24 +26,27 @@ import { go } from "./navigation.js";
 const PEOPLE_SHOWN = 50;
 const CHECK_MS = 30_000;
 const SHEET_BYTES_MAX = 32 * 1024 * 1024;
-/** @type {Difference["change"][]} Those who are shut out come first, so that a long list hides none. */
-const CHANGES = ["revoked", "still_revoked", "changed", "added"];
+/** Those who are shut out come first, so that a long list hides none. */
+const CHANGES = { revoked: t("revoked"), still_revoked: t("still revoked"), changed: t("changed"), added: t("added") };
 const STANDINGS = {
-  none: "You are in no organisation. To be one’s registrar, import its spreadsheet here.",
-  registrar: "You are the registrar.",
-  waiting: "The registrar has yet to answer your request to enrol.",
-  rebuffed: "You are not enrolled",
+  none: t("You are in no organisation. To be one’s registrar, import its spreadsheet here."),
+  registrar: t("You are the registrar."),
+  waiting: t("The registrar has yet to answer your request to enrol."),
+  rebuffed: t("You are not enrolled"),
   enrolled: "",
-  revoked: "Your organisation has revoked this address.",
+  revoked: t("Your organisation has revoked this address."),
 };
+
+const NOBODY = find("p", "nobody").textContent;
+const WAITING = t("Waiting for your coordinator to let you in. Your teams appear here once they have connected.");
 
 const STATES = {
   enrolled: "",
-  invited: "invited",
-  revoked: "revoked",
-  revoking: "revocation not yet in force",
-  reinstating: "reinstatement not yet in force",
-  replacing: "replacement not yet in force",
+  invited: t("invited"),
+  revoked: t("revoked"),
+  revoking: t("revocation not yet in force"),
+  reinstating: t("reinstatement not yet in force"),
+  replacing: t("replacement not yet in force"),
 };
 
 const dialog = find("dialog", "staff");
@@ -52,8 +57,9 @@ let isRegistrar = false;
 /** @param {import("./api.js").State} state */
 export async function showStaff({ standing: { enrolment } }) {
   isRegistrar = enrolment.state === "registrar";
+  find("p", "nobody").textContent = enrolment.state === "waiting" ? WAITING : NOBODY;
   find("button", "show-staff").hidden = enrolment.state === "none";
-  find("p", "staff-standing").textContent = [STANDINGS[enrolment.state], enrolment.reason].filter(Boolean).join(": ");
+  find("p", "staff-standing").textContent = because(STANDINGS[enrolment.state], fromCore(enrolment.reason ?? ""));
   find("label", "staff-import").hidden = !isRegistrar && enrolment.state !== "none";
   if (dialog.open) await list();
 }
@@ -72,16 +78,22 @@ async function list() {
 /** @param {Colleague & {isRegistrar: boolean}} row */
 function draw({ id, called, office, address, state, queued, teams, missing_from, contested, isRegistrar }) {
   const isOut = state === "revoked" || state === "revoking";
-  const places = (teams ?? []).map((team) => (missing_from.includes(team) ? `${team} (not in its group)` : team));
+  const places = (teams ?? []).map((team) =>
+    missing_from.includes(team) ? t("{team} (not in its group)", { team }) : team,
+  );
   const name = isolated(called);
   /** @type {(label: string, work: () => Promise<unknown>) => HTMLElement} */
   const button = (label, work) => make("button", { ariaLabel: `${label}: ${called}`, onclick: attempt(work) }, label);
   const revoke = async () => {
-    if (await ask(`End the mail, groups and name of ${name}?`, "Revoke")) await call("RevokeStaff", { id });
+    const question = t("End the mail, groups and name of {name}?", { name });
+    if (await ask(question, t("Revoke"))) await call("RevokeStaff", { id });
   };
   const replace = async () => {
-    const question = `Revoke the address of ${name} for good? Whoever uses the new invite gets their name and teams.`;
-    if (!(await ask(question, "Replace"))) return;
+    const question = t(
+      "Revoke the address of {name} for good? Whoever uses the new invite gets their name and teams.",
+      { name },
+    );
+    if (!(await ask(question, t("Replace")))) return;
     await checkStaff();
     await call("ReplaceStaff", { id });
     await showInvite(id);
@@ -98,17 +110,17 @@ function draw({ id, called, office, address, state, queued, teams, missing_from,
     state !== "enrolled" && make("span", { className: "tag warning" }, STATES[state]),
     queued &&
       ["invited", "enrolled"].includes(state) &&
-      make("span", { className: "tag warning" }, "change not yet in force"),
-    contested && make("span", { className: "tag warning" }, "a second device has tried this invite"),
+      make("span", { className: "tag warning" }, t("change not yet in force")),
+    contested && make("span", { className: "tag warning" }, t("a second device has tried this invite")),
     make("p", { dir: "auto" }, [id, office, ...places].filter(Boolean).join(" · ")),
     make(
       "menu",
       {},
-      state === "enrolled" && button("Write", write),
-      isRegistrar && !address && !isOut && button("Invite", () => showInvite(id)),
-      isRegistrar && !isOut && button("Revoke", revoke),
-      isRegistrar && isOut && button("Reinstate", () => checkStaff().then(() => call("ReinstateStaff", { id }))),
-      isRegistrar && button("Replace", replace),
+      state === "enrolled" && button(t("Write"), write),
+      isRegistrar && !address && !isOut && button(t("Invite"), () => showInvite(id)),
+      isRegistrar && !isOut && button(t("Revoke"), revoke),
+      isRegistrar && isOut && button(t("Reinstate"), () => checkStaff().then(() => call("ReinstateStaff", { id }))),
+      isRegistrar && button(t("Replace"), replace),
     ),
   );
 }
@@ -116,14 +128,14 @@ function draw({ id, called, office, address, state, queued, teams, missing_from,
 /** @param {string} id */
 async function showInvite(id) {
   const [{ name, invite }] = await call("GetStaffInvites", { ids: [id] });
-  find("h2", "invite-title").textContent = `The invite for ${isolated(name)}`;
+  find("h2", "invite-title").textContent = t("The invite for {name}", { name: isolated(name) });
   find("code", "invite-text").textContent = invite;
   find("dialog", "invite").showModal();
 }
 
 /** @param {File} file */
 async function read(file) {
-  if (file.size > SHEET_BYTES_MAX) throw new Error("The file is longer than 32 MiB.");
+  if (file.size > SHEET_BYTES_MAX) throw new Error(t("The file is longer than 32 MiB."));
   // This goes by a byte order mark, and the core refuses a name that has lost a letter.
   const reader = new FileReader();
   await new Promise((resolve, reject) => Object.assign(reader, { onload: resolve, onerror: reject }).readAsText(file));
@@ -135,7 +147,7 @@ async function checkStaff() {
   await call("CheckStaff", {});
   const end = performance.now() + CHECK_MS;
   while (!(await call("IsStaffChecked", {}))) {
-    if (performance.now() > end) throw new Error("This change needs the network, which has not answered.");
+    if (performance.now() > end) throw new Error(t("This change needs the network, which has not answered."));
     await new Promise((resolve) => setTimeout(resolve, 200));
   }
 }
@@ -146,15 +158,19 @@ sheet.onchange = attempt(async () => {
   await checkStaff();
   /** @type {{differences: Difference[]}} */
   const { differences } = await call("CompareStaff", { sheet: text });
-  const kinds = CHANGES.map((kind) => differences.filter(({ change }) => change === kind));
+  const kinds = Object.keys(CHANGES).map((kind) => differences.filter(({ change }) => change === kind));
   const [revoked, , changed, added] = kinds.map(({ length }) => length);
   /** @param {Difference} difference */
   const line = ({ change, id, name, details }) =>
-    make("li", { dir: "auto" }, `${name} (${id}): ${[change.replace("_", " "), ...details].join("; ")}`);
-  find("p", "import-summary").textContent = `${added} added, ${changed} changed and ${revoked} revoked.`;
+    make("li", { dir: "auto" }, `${name} (${id}): ${[CHANGES[change], ...details.map(fromCore)].join("; ")}`);
+  find("p", "import-summary").textContent = t("{added} added, {changed} changed and {revoked} revoked.", {
+    added,
+    changed,
+    revoked,
+  });
   showAll(find("ul", "import-list"), kinds.flat().slice(0, Math.max(PEOPLE_SHOWN, revoked)), line);
   Object.assign(find("button", "import-agree"), {
-    textContent: revoked ? `Import, and revoke ${revoked}` : "Import",
+    textContent: revoked ? t("Import, and revoke {count}", { count: revoked }) : t("Import"),
     className: revoked ? "danger" : "primary",
     onclick: attempt(async () => {
       await call("ImportStaff", { sheet: text, revoking: revoked });

@@ -2,8 +2,10 @@
 
 import { changeGroup, groupEvents, unread } from "./api.js";
 import { showComposer, showUnqueued, whenSent } from "./composer.js";
+import { fromCore } from "./core-words.js";
 import { attempt, find, make, showAll } from "./dom.js";
-import { count, isolated, nameOr } from "./format.js";
+import { isolated, nameOr } from "./format.js";
+import { digits, plural, t } from "./language.js";
 import { drawMessage, offerOneDelete } from "./message.js";
 import { LATEST, around, fetchStretch, holdStill, isAtEnd, kept } from "./stretch.js";
 import { showUnread } from "./unread.js";
@@ -13,13 +15,13 @@ import { updateViewer } from "./viewer.js";
 /** @import { Stretch } from "./stretch.js" */
 
 const NONE_UNREAD = { urgent: [], first: [] };
-const LEAVE_WAITS = "You are still in this group: your leave waits on this device until it can be sent.";
+const LEAVE_WAITS = t("You are still in this group: your leave waits on this device until it can be sent.");
 const ENDINGS = {
   active: "",
-  left: "You left this group.",
-  removed: "You were removed from this group.",
-  closed: "The admin closed this group.",
-  invited: "You were added to this group while this device had as many as it takes.",
+  left: t("You left this group."),
+  removed: t("You were removed from this group."),
+  closed: t("The admin closed this group."),
+  invited: t("You were added to this group while this device had as many as it takes."),
 };
 
 const scroller = find("div", "scroller");
@@ -80,16 +82,17 @@ export async function showThread(conversation, ownAddress) {
   const { name, address, request, blocked, group } = open;
   find("h2", "title").textContent = nameOr(name, address);
   find("p", "subtitle").textContent = group ? describe(group) : name && nameOr(null, address);
-  const readOnly = group?.announce && !group.may_post ? "Only admins can post in this group." : "";
-  const ending = blocked ? "You blocked this sender." : ENDINGS[group?.state ?? "active"];
+  const readOnly = group?.announce && !group.may_post ? t("Only admins can post in this group.") : "";
+  const ending = blocked ? t("You blocked this sender.") : ENDINGS[group?.state ?? "active"];
   find("div", "request").hidden = !request || !!ending;
   find("span", "request-text").textContent = group
-    ? `${nameOr(null, open.inviter)}, who is not in your contacts, added you to this group.`
-    : "This sender is not in your contacts.";
+    ? t("{inviter}, who is not in your contacts, added you to this group.", { inviter: nameOr(null, open.inviter) })
+    : t("This sender is not in your contacts.");
   find("button", "stay").hidden = !group;
-  find("button", "reject").textContent = group ? "Leave" : "Block";
+  find("button", "reject").textContent = group ? t("Leave") : t("Block");
+  const waiting = group?.waiting ? t("Posts wait here: {reason}.", { reason: fromCore(group.waiting) }) : "";
   if (group?.leave_waits) showNotice(LEAVE_WAITS);
-  else showNotice(ending || readOnly || (group?.waiting ? `Posts wait here: ${group.waiting}.` : ""));
+  else showNotice(ending || readOnly || waiting);
   find("button", "join").hidden = group?.state !== "invited";
   showComposer(open, !ending && !readOnly);
   // At once if the conversation is another, since its messages may fail to load.
@@ -105,20 +108,26 @@ export async function showThread(conversation, ownAddress) {
  */
 export function showElsewhere(others) {
   const [urgent, unread] = [others.filter(({ urgent }) => urgent), others.filter(({ unread }) => unread > 0)];
-  find("span", "back-count").textContent = unread.length ? String(unread.length) : "";
+  find("span", "back-count").textContent = unread.length ? digits(unread.length) : "";
   const link = find("a", "elsewhere");
   link.hidden = urgent.length === 0;
   if (link.hidden) return;
   link.hash = urgent[0].key;
-  const more = urgent.length > 1 ? `, and ${urgent.length - 1} more` : "";
-  link.textContent = `Urgent in ${isolated(nameOr(urgent[0].name, urgent[0].address))}${more}`;
+  const [name, more] = [isolated(nameOr(urgent[0].name, urgent[0].address)), urgent.length - 1];
+  link.textContent = more ? t("Urgent in {name}, and {more} more", { name, more }) : t("Urgent in {name}", { name });
 }
 
 /** @param {Group} group */
 function describe({ member_count, announce, changes_waiting, state }) {
-  const waiting = changes_waiting > 0 && `${count(changes_waiting, "change")} not yet in force`;
+  const waiting =
+    changes_waiting > 0 &&
+    plural(changes_waiting, "{count} change not yet in force", "{count} changes not yet in force");
   const isFollowed = state === "active" || state === "invited";
-  return [isFollowed && count(member_count, "member"), announce && "announcements", waiting]
+  return [
+    isFollowed && plural(member_count, "{count} member", "{count} members"),
+    announce && t("announcements"),
+    waiting,
+  ]
     .filter(Boolean)
     .join(" · ");
 }
@@ -139,9 +148,10 @@ function showNotice(notice) {
  */
 function interleave(entries, events, hasEarlier) {
   /** @param {number | null} row */
-  const after = (row) => events.filter(({ after_row }) => after_row === row);
+  const after = (row) =>
+    events.filter(({ after_row }) => after_row === row).map((event) => ({ ...event, text: fromCore(event.text) }));
   const ahead = entries.find((entry) => entry.ahead);
-  const gap = [{ text: "Earlier messages are still arriving" }];
+  const gap = [{ text: t("Earlier messages are still arriving") }];
   // Being read must not redraw a message, or its photo and selection would go.
   /** @param {Entry} entry */
   const drawn = (entry) => ({ ...entry, unread: undefined, ahead: undefined, onward: undefined });
@@ -169,8 +179,7 @@ async function load() {
   showAll(
     messages,
     interleave(shown, events, found.hasEarlier).map((item) => ({ item, where })),
-    ({ item }) =>
-      "row" in item ? drawMessage(item, where) : make("li", { className: "event", dir: "auto" }, item.text),
+    ({ item }) => ("row" in item ? drawMessage(item, where) : make("li", { className: "event" }, item.text)),
   );
   offerOneDelete(messages);
   for (const item of messages.children) item.classList.toggle("sought", item.id === `m${sought?.row}`);

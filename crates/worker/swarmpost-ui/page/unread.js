@@ -2,7 +2,7 @@
 
 import { call, keyBytes } from "./api.js";
 import { ask, attempt, find } from "./dom.js";
-import { count } from "./format.js";
+import { plural, t } from "./language.js";
 
 /** @import { Conversation, Entry, Unread } from "./api.js" */
 
@@ -38,17 +38,23 @@ export function showUnread(open, shown, { urgent, first }, goTo) {
   unseen = shown.filter(({ unread, urgent, textless }) => unread && !(urgent && textless)).map(({ row }) => row);
   const alarms = urgent.filter((row) => !isInView(row));
   find("div", "unseen").hidden = alarms.length === 0;
-  find("span", "unseen-text").textContent = `${count(alarms.length, "urgent message")} that you have not seen`;
+  find("span", "unseen-text").textContent = plural(
+    alarms.length,
+    "{count} urgent message that you have not seen",
+    "{count} urgent messages that you have not seen",
+  );
   find("button", "show-unseen").onclick = attempt(() => goTo(alarms[0]));
 
   const others = first.filter((row) => !urgent.includes(row) && !isInView(row));
   find("div", "unread").hidden = others.length === 0;
   find("span", "unread-text").textContent =
-    others.length > COUNTED_MAX ? `Over ${COUNTED_MAX} unread messages` : count(others.length, "unread message");
+    others.length > COUNTED_MAX
+      ? t("Over {count} unread messages", { count: COUNTED_MAX })
+      : plural(others.length, "{count} unread message", "{count} unread messages");
   find("button", "show-unread").onclick = attempt(() => goTo(others[0]));
   find("button", "mark-read").onclick = attempt(async () => {
-    const question = "Mark them as read without seeing them? Urgent ones stay unread.";
-    if (await ask(question, "Mark as read"))
+    const question = t("Mark them as read without seeing them? Urgent ones stay unread.");
+    if (await ask(question, t("Mark as read")))
       await call("MarkRead", { conversation: keyBytes(open?.key ?? ""), row: open?.last?.row });
   });
 }
@@ -63,7 +69,7 @@ function endsInView(row) {
   const line = Math.min(LINE_PIXELS, box.height);
   /** @param {number} top */
   const shows = (top) => top >= frame.top - SLACK_PIXELS && top + line <= frame.bottom + SLACK_PIXELS;
-  return [shows(box.top) && `${row} start`, shows(box.bottom - line) && `${row} end`].filter((end) => end !== false);
+  return [shows(box.top) && `${row}:start`, shows(box.bottom - line) && `${row}:end`].filter((end) => end !== false);
 }
 
 /** @param {number} row */
@@ -77,7 +83,7 @@ setInterval(
     const before = glimpsed;
     glimpsed = isCovered ? [] : unseen.flatMap(endsInView);
     glimpsed.filter((end) => before.includes(end)).forEach((end) => seen.add(end));
-    const rows = unseen.filter((row) => seen.has(`${row} start`) && seen.has(`${row} end`));
+    const rows = unseen.filter((row) => seen.has(`${row}:start`) && seen.has(`${row}:end`));
     if (rows.length > 0) await call("MarkSeen", { rows });
   }),
   LOOK_MILLISECONDS,

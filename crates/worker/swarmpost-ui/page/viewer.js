@@ -2,6 +2,7 @@
 
 import { call, fileOf } from "./api.js";
 import { attempt, find } from "./dom.js";
+import { t } from "./language.js";
 import { bestOf, imageOf } from "./picture.js";
 import { save } from "./save.js";
 
@@ -10,9 +11,9 @@ import { save } from "./save.js";
 const ZOOM = 3;
 const STATES = {
   here: "",
-  fetching: "The rest is on its way",
-  waiting: "This is only a preview",
-  lost: "The rest is no longer available",
+  fetching: t("The rest is on its way"),
+  waiting: t("This is only a preview"),
+  lost: t("The rest is no longer available"),
   deleted: "",
 };
 
@@ -53,7 +54,7 @@ async function show(entry) {
   if (open?.kind === best.kind) return;
   const thisOne = (open = { row, kind: best.kind });
   const image = await imageOf(best);
-  if (open === thisOne) zoom.replaceChildren(image ?? "This picture cannot be shown.");
+  if (open === thisOne) zoom.replaceChildren(image ?? t("This picture cannot be shown."));
 }
 
 // What was tapped stays under the finger.

@@ -1,7 +1,9 @@
 // The web app's part of "Me": the phrase, the lock and the invite.
 
 import { call } from "../api.js";
+import { fromCore } from "../core-words.js";
 import { ask, attempt, find, submitsOnce } from "../dom.js";
+import { t } from "../language.js";
 import { entered, invite, lock } from "./entrance.js";
 import * as owner from "./owner.js";
 import { showPhrase } from "./phrase.js";
@@ -19,7 +21,7 @@ export function showAccount({ needs_invite, needs_update, standing }) {
 async function showLock() {
   const { has_passphrase } = await owner.call("account");
   find("button", "lock").hidden = find("button", "remove-passphrase").hidden = !has_passphrase;
-  find("button", "choose-passphrase").textContent = has_passphrase ? "Change passphrase" : "Set a passphrase";
+  find("button", "choose-passphrase").textContent = has_passphrase ? t("Change passphrase") : t("Set a passphrase");
 }
 
 /** @param {string} [passphrase] */
@@ -40,7 +42,8 @@ async function useInvite(invite) {
     await owner.call("account");
     await owner.callNow("tryInvite", invite, port2);
   } catch (error) {
-    throw new Error(`Your invite stays, since that one does not work: ${Object(error).message}`, { cause: error });
+    const reason = fromCore(Object(error).message);
+    throw new Error(t("Your invite stays, since that one does not work: {reason}", { reason }), { cause: error });
   } finally {
     hangUp();
   }
@@ -51,18 +54,18 @@ async function useInvite(invite) {
 async function offerInvite() {
   await entered;
   if (!invite || invite.toLowerCase() === (await call("GetInvite"))) return;
-  if (await ask("Use this link’s invite from now on? Your address and your mail stay.", "Use it")) {
+  if (await ask(t("Use this link’s invite from now on? Your address and your mail stay."), t("Use it"))) {
     await useInvite(invite);
   }
 }
 
 find("form", "passphrase-form").onsubmit = attempt(async () => {
-  if (chosen.value !== again.value) throw new Error("The two passphrases differ.");
+  if (chosen.value !== again.value) throw new Error(t("The two passphrases differ."));
   await setPassphrase(chosen.value);
 });
 find("dialog", "locking").onclose = () => find("form", "passphrase-form").reset();
 find("button", "remove-passphrase").onclick = attempt(async () => {
-  if (await ask("Remove the passphrase? Whoever holds this device can then read your mail.", "Remove")) {
+  if (await ask(t("Remove the passphrase? Whoever holds this device can then read your mail."), t("Remove"))) {
     await setPassphrase();
   }
 });

@@ -1,10 +1,14 @@
 // A browser asks for each of the page's modules once, and runs none if one fails. So this needs none of them.
 
+// The words of waiting are translated while the rest comes.
+import(new URL("../language.js", import.meta.url).href).catch(() => {});
+
 import(new URL("../main.js", import.meta.url).href).catch(() => {
-  const [text, progress, retry] = ["text", "progress", "retry"].map(
+  const [text, failure, progress, retry] = ["text", "failure", "progress", "retry"].map(
     (name) => /** @type {HTMLElement} */ (document.getElementById(`opening-${name}`)),
   );
-  text.textContent = "A part of the app could not be loaded. Check your connection.";
+  text.textContent = failure.textContent;
+  failure.remove();
   [progress.hidden, retry.hidden] = [true, false];
   retry.onclick = () => location.reload();
 });

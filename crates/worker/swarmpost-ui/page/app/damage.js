@@ -1,11 +1,14 @@
 // The core's words for damage advise a command. In a browser the way out is the phrase.
 
 import { find } from "../dom.js";
+import { t } from "../language.js";
 
-export const DAMAGED =
-  "What this browser keeps has been damaged. Your recovery phrase brings back your contacts and groups, and the mail that has not expired.";
-export const MAY_BE_FULL =
-  "This device may be full. Free some room, but do not clear the browser’s data: your key and mail are there.";
+export const DAMAGED = t(
+  "What this browser keeps has been damaged. Your recovery phrase brings back your contacts and groups, and the mail that has not expired.",
+);
+export const MAY_BE_FULL = t(
+  "This device may be full. Free some room, but do not clear the browser’s data: your key and mail are there.",
+);
 
 /**
  * Gives the words to show for the core's, and offers a restore if they tell of damage.

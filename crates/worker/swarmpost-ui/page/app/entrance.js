@@ -1,11 +1,13 @@
 // What comes before the mail: joining, restoring, being linked and unlocking.
 
+import { fromCore } from "../core-words.js";
 import { attempt, find, submitsOnce } from "../dom.js";
+import { t } from "../language.js";
 import { DAMAGED, MAY_BE_FULL } from "./damage.js";
 import { askToKeep, keepApp } from "./keeping.js";
 import { awaitGrant } from "./linking.js";
 import * as owner from "./owner.js";
-import { demandPhrase } from "./phrase.js";
+import { showPhrase } from "./phrase.js";
 
 /** @typedef {{has_passphrase: boolean, is_phrase_written: boolean}} Account */
 
@@ -14,8 +16,9 @@ const WIPE_TRIES = 100;
 const WIPE_GAP_MILLISECONDS = 100;
 /** Marks a tab that reloads because another has locked or joined. */
 const FOLLOWS = "follows";
-const UNFIT =
-  "This browser cannot keep Swarmpost’s mail. Open the link over HTTPS in a recent Chrome, Firefox or Safari, and not in a private window or inside another app.";
+const UNFIT = t(
+  "This browser cannot keep Swarmpost’s mail. Open the link over HTTPS in a recent Chrome, Firefox or Safari, and not in a private window or inside another app.",
+);
 /** How Firefox and Safari refuse a private window its files. */
 const REFUSALS = ["SecurityError", "UnknownError"];
 
@@ -54,7 +57,11 @@ async function open(ticket) {
   find("div", "damage-notice").hidden = true;
   show();
   enter();
-  if (!(await owner.call("account")).is_phrase_written) await demandPhrase();
+  if ((await owner.call("account")).is_phrase_written) return;
+  find("div", "phrase-notice").hidden = false;
+  // The words are English, and a registrar can replace the address of staff who have lost them.
+  const { enrolment } = await owner.call("call", { name: "GetStanding", with: {} });
+  if (!["waiting", "enrolled"].includes(enrolment.state)) await showPhrase();
 }
 
 /**
@@ -88,7 +95,7 @@ async function found(founding, passphrase) {
 async function begin() {
   if (!navigator.locks || !navigator.storage?.getDirectory) throw new Error(UNFIT);
   await navigator.storage.getDirectory().catch(({ name }) => {
-    throw new Error(REFUSALS.includes(name) ? UNFIT : `This browser cannot open its files now. ${MAY_BE_FULL}`);
+    throw new Error(REFUSALS.includes(name) ? UNFIT : `${t("This browser cannot open its files now.")} ${MAY_BE_FULL}`);
   });
   // A tab that nobody has asked for must not take the mail from the one that is in use.
   const isUnasked = document.hidden || sessionStorage.getItem(FOLLOWS);
@@ -119,7 +126,7 @@ export async function wipe() {
     const error = await root.removeEntry("home", { recursive: true }).catch((error) => error);
     if (!error || error.name === "NotFoundError") return lock();
     if (tries === WIPE_TRIES)
-      return showFailure("This device is not wiped. Close Swarmpost’s other tabs, and try again.");
+      return showFailure(t("This device is not wiped. Close Swarmpost’s other tabs, and try again."));
     await new Promise((resolve) => setTimeout(resolve, WIPE_GAP_MILLISECONDS));
   }
 }
@@ -141,7 +148,9 @@ async function leave() {
 /** @param {unknown} error */
 function showFailure(error) {
   const text = error instanceof Error ? error.message : String(error);
-  find("p", "opening-text").textContent = /disk I\/O|disk is full/.test(text) ? `${text}. ${MAY_BE_FULL}` : text;
+  find("p", "opening-text").textContent = /disk I\/O|disk is full/.test(text)
+    ? `${fromCore(text)}. ${MAY_BE_FULL}`
+    : fromCore(text);
   find("progress", "opening-progress").hidden = true;
   find("button", "opening-retry").hidden = false;
   find("button", "opening-restore").hidden = text !== DAMAGED;
@@ -178,7 +187,7 @@ for (const id of ["to-restore", "forgot", "opening-restore"]) {
 }
 find("button", "to-link").onclick = attempt(async () => {
   const invite = invites[0].value;
-  if (!invite.trim()) throw new Error("Paste the invite first. Your other device copies it under Me, Devices.");
+  if (!invite.trim()) throw new Error(t("Paste the invite first. Your other device copies it under Me, Devices."));
   const grant = await awaitGrant(invite, () => show("linking"));
   if (grant) await open(await found({ name: "Link", with: { invite, grant } }));
 });
@@ -204,6 +213,10 @@ function showInvite() {
   find("p", "join-invited").hidden = !invite;
 }
 
+// The page loads again in the new language, and takes the invite as from a link.
+addEventListener("language", () => {
+  if (invite && !find("form", "joining").hidden) history.replaceState(null, "", `#${invite}`);
+});
 addEventListener("popstate", () => {
   const another = takeInvite();
   if (!another) return;

@@ -1,7 +1,7 @@
 // Keeps the app and its mail in the browser, which may otherwise delete both when the device runs short of room.
 
 import { attempt, find } from "../dom.js";
-import { count } from "../format.js";
+import { plural, t, wanted } from "../language.js";
 import { script } from "./calls.js";
 
 /** The link is left to mail for this long before the codecs are fetched. */
@@ -23,8 +23,10 @@ function noteKept(kept) {
   isKept = kept;
   if (isKept) notice.hidden = true;
   find("p", "kept").textContent = isKept
-    ? "This browser has promised to keep your mail."
-    : "This browser may delete your mail and key if the device runs out of room. Installing the app makes that less likely.";
+    ? t("This browser has promised to keep your mail.")
+    : t(
+        "This browser may delete your mail and key if the device runs out of room. Installing the app makes that less likely.",
+      );
 }
 
 export async function askToKeep() {
@@ -35,8 +37,10 @@ export async function askToKeep() {
 export async function keepApp() {
   noteKept(await navigator.storage.persisted());
   if (matchMedia("(display-mode: standalone)").matches) askToKeep();
+  // Only that catalogue is kept, in this version and in those that follow.
+  const address = script(`../service-worker.js${wanted === "en" ? "" : `?language=${wanted}`}`);
   // With no host it fails, and the version that is here goes on.
-  await navigator.serviceWorker?.register(script("../service-worker.js")).catch(() => {});
+  await navigator.serviceWorker?.register(address).catch(() => {});
 }
 
 async function fetchCodecs() {
@@ -59,8 +63,11 @@ function after(name, holds, milliseconds, work) {
 /** @param {import("../api.js").State} state */
 export function showKeeping({ online, progress, unqueued }) {
   const unsent = progress.queued - progress.owed + progress.unknown + progress.refused + unqueued.length;
-  find("span", "eviction-text").textContent =
-    `${count(unsent, "unsent message")} could be lost if this device runs out of room.`;
+  find("span", "eviction-text").textContent = plural(
+    unsent,
+    "{count} unsent message could be lost if this device runs out of room.",
+    "{count} unsent messages could be lost if this device runs out of room.",
+  );
   if (unsent === 0) notice.hidden = true;
   after("unsent", unsent > 0, UNSENT_MILLISECONDS, () => (notice.hidden = isKept));
 

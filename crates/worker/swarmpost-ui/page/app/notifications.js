@@ -1,6 +1,7 @@
 // Says that mail has come while the app is out of sight. A lock screen shows it, so it has no name and no text.
 
 import { attempt, find } from "../dom.js";
+import { t } from "../language.js";
 
 const button = find("button", "notify");
 
@@ -28,7 +29,7 @@ export async function notify({ conversations, roll_calls }) {
   const isUrgent = inNeed > wereInNeed || news.some(({ urgent }) => urgent);
   if (news.length === 0 && !isUrgent) return;
   if (!before || !document.hidden || globalThis.Notification?.permission !== "granted") return;
-  const body = isUrgent ? "An urgent message has come" : "New messages have come";
+  const body = isUrgent ? t("An urgent message has come") : t("New messages have come");
   // One with the same tag replaces it without another sound.
   await (await registration())?.showNotification("Swarmpost", { body, tag: body, icon: "app/icon-192.png" });
 }

@@ -1,5 +1,6 @@
 // One tab at a time runs the core: the one that the worker has used last. The others wait for their turn.
 
+import { t } from "../language.js";
 import { Ended, Thread } from "./calls.js";
 import { noteDamage } from "./damage.js";
 import { serveRtc } from "./wasm/rtc.js";
@@ -33,7 +34,7 @@ let hangUp = () => {};
 /** @type {(() => void)[]} */
 const waiting = [];
 
-export const AWAY = "In use in another tab. Touch this one to go on here";
+export const AWAY = t("In use in another tab. Touch this one to go on here");
 export const isAway = () => place === "away";
 
 /** @param {"away" | "taking" | "here"} next */
@@ -139,7 +140,7 @@ export async function call(method, ...args) {
  */
 export async function callNow(method, ...args) {
   const now = thread;
-  if (!now) throw new Ended("Swarmpost is starting");
+  if (!now) throw new Ended(t("Swarmpost is starting"));
   try {
     await opened;
     return await now.call(method, ...args);

@@ -1,6 +1,7 @@
 // The recovery phrase. A browser may delete all that it keeps, so the app asks until the phrase is on paper.
 
 import { attempt, find, make } from "../dom.js";
+import { t } from "../language.js";
 import * as owner from "./owner.js";
 
 const dialog = find("dialog", "phrase");
@@ -15,22 +16,18 @@ export async function showPhrase() {
   const fields = places.map(() => make("input", { required: true, autocomplete: "off", autocapitalize: "none" }));
   words.replaceChildren(...phrase.map((word) => make("li", {}, word)));
   find("div", "asked-words").replaceChildren(
-    ...fields.map((field, part) => make("label", {}, `Word ${places[part] + 1}`, field)),
+    ...fields.map((field, part) => make("label", {}, t("Word {number}", { number: places[part] + 1 }), field)),
   );
   check.onsubmit = attempt(async () => {
     const wrong = places.find((place, part) => fields[part].value.trim().toLowerCase() !== phrase[place]);
-    if (wrong !== undefined) throw new Error(`That is not word ${wrong + 1}. Look at the words again.`);
+    if (wrong !== undefined)
+      throw new Error(t("That is not word {number}. Look at the words again.", { number: wrong + 1 }));
     await owner.call("notePhraseWritten");
     find("div", "phrase-notice").hidden = true;
     dialog.close();
   });
   showStep(false);
   dialog.showModal();
-}
-
-export function demandPhrase() {
-  find("div", "phrase-notice").hidden = false;
-  return showPhrase();
 }
 
 /** @param {boolean} isChecking */

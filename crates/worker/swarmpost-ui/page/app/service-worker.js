@@ -8,6 +8,8 @@ const { SITE } = scope;
 
 /** A first visit does not wait for them. */
 const CODECS = "app/wasm/codecs_bg.wasm";
+/** No other language is downloaded until the worker chooses it. */
+const CATALOGUE = `languages/${new URLSearchParams(scope.location.search).get("language")}.json`;
 
 /** @type {Map<string, Promise<void>>} */
 const coming = new Map();
@@ -47,7 +49,9 @@ async function kept(path) {
 }
 
 scope.oninstall = (event) => {
-  const paths = Object.keys(SITE.hashes).filter((path) => scope.registration.active || path !== CODECS);
+  const paths = Object.keys(SITE.hashes).filter((path) =>
+    path.startsWith("languages/") ? path === CATALOGUE : scope.registration.active || path !== CODECS,
+  );
   event.waitUntil(Promise.all(paths.map(kept)));
 };
 

@@ -1,6 +1,7 @@
 // The web app's shell: the core runs in this browser. `site.js` puts it in the place of `../shell.js`.
 
 import { keyBytes } from "../api.js";
+import { t } from "../language.js";
 import { showAccount } from "./account.js";
 import { Ended } from "./calls.js";
 import { noteDamage } from "./damage.js";
@@ -49,7 +50,7 @@ export const shell = {
     // Without a `change`, the page is already saying why it has no state.
     const state = await (change === undefined ? owner.call : owner.callNow)("nextState", change).catch((error) => {
       if (!(error instanceof Ended)) throw error;
-      throw new Error(owner.isAway() ? owner.AWAY : "Starting again", {
+      throw new Error(owner.isAway() ? owner.AWAY : t("Starting again"), {
         cause: "no core",
       });
     });
