@@ -18,6 +18,7 @@ from ._values import (
     Message,
     OrderVersion,
     Received,
+    Revised,
     RollCall,
 )
 
@@ -43,6 +44,7 @@ __all__ = [
     "PartlyQueued",
     "Received",
     "Refused",
+    "Revised",
     "RollCall",
     "RollCalls",
     "Unreachable",

@@ -50,13 +50,18 @@ class Client:
         file: StrPath | None = None,
         id: str | None = None,
         urgent: bool = False,
+        revise: bool = False,
         keep_location: bool = False,
         wait: bool = True,
         timeout: int | None = None,
     ) -> Message:
-        """Returns once the message is saved, or with `wait=False` once it is queued and has been tried."""
+        """Returns once the message is saved, or with `wait=False` once it is queued and has been tried.
+
+        With `revise`, other words under an `id` that has been used correct its message.
+        """
         id = new_id() if id is None else id
         given = options(file=file, id=id, urgent=urgent, keep_location=keep_location, wait=wait, timeout=timeout)
+        given += options(revise=revise)
         try:
             # An argument has a limit, so the text goes by standard input, and that rules `--` out.
             # A space, which the program trims, keeps a name from being taken for an option.
@@ -66,11 +71,17 @@ class Client:
             raise
 
     def send_many(
-        self, drafts: Iterable[Draft], *, keep_location: bool = False, wait: bool = True, timeout: int | None = None
+        self,
+        drafts: Iterable[Draft],
+        *,
+        revise: bool = False,
+        keep_location: bool = False,
+        wait: bool = True,
+        timeout: int | None = None,
     ) -> Batch:
         """Like `send`, and far faster. A bad draft costs no other. `timeout` counts from the last progress."""
         lines = "".join(json.dumps(vars(draft), default=os.fspath) + "\n" for draft in drafts)
-        given = options(json_lines=True, keep_location=keep_location, wait=wait, timeout=timeout)
+        given = options(json_lines=True, revise=revise, keep_location=keep_location, wait=wait, timeout=timeout)
         outcome = self._program.attempt("send", *given, stdin=lines)
         if not (totals := outcome.of("batch")):
             error = outcome.error()
@@ -86,6 +97,17 @@ class Client:
             error = OutcomeUnknown(f"not all are saved yet; {error}") if is_in_doubt else PartlyQueued(str(error))
         error.batch = batch
         raise error
+
+    def correct(self, row: int, text: str, *, wait: bool = True, timeout: int | None = None) -> Message:
+        """Gives a message of yours new words, and returns the correction. Repeating it is safe."""
+        outcome = self._program.run("correct", str(row), "-", *options(wait=wait, timeout=timeout), stdin=text)
+        return typed(Message, outcome.of("sent")[0])
+
+    def withdraw(self, message: int | tuple[str, str], *, wait: bool = True, timeout: int | None = None) -> Message:
+        """Takes back the message with that row, or that `(to, id)`. One that had not left is returned as cancelled."""
+        which = [str(message)] if isinstance(message, int) else options(to=message[0], id=message[1])
+        outcome = self._program.run("withdraw", *which, *options(wait=wait, timeout=timeout))
+        return typed(Message, (outcome.of("sent") or outcome.of("cancelled"))[0])
 
     def follow(self, after: str = "start", *, downloads: StrPath | None = None) -> Generator[Received, None, None]:
         """All mail after that token, and then each message as it arrives. It waits out any outage."""

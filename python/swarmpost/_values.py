@@ -48,9 +48,17 @@ class File:
 
 
 @dataclass(frozen=True)
+class Revised:
+    id: str
+    """As it was first sent."""
+    row: int | None
+
+
+@dataclass(frozen=True)
 class Message:
     row: int
     id: str
+    kind: Literal["message", "correction", "withdrawal", "timer", "receipt"]
     sender: str
     sender_name: str | None
     doubt: Literal["revoked", "signed_out", "unchecked"] | None
@@ -61,7 +69,12 @@ class Message:
     text: str
     urgent: bool
     superseded: bool
-    """Whether it is a roll call's order that has since been corrected or closed."""
+    """Whether its words no longer stand. A roll call's order keeps its `text`, and any other message loses it."""
+    withdrawn: bool
+    former_text: str | None
+    revised_by: int | None
+    revises: Revised | None
+    """For a correction or a withdrawal, the message of this sender's that it changes."""
     written_at: int
     disappears_after: int | None
     state: State
@@ -205,7 +218,9 @@ def typed(kind: type[Value], line: Line) -> Value:
     """Leaves out the fields that `kind` lacks, since the program may add some."""
     if issubclass(kind, Message):
         file = line["file"] and typed(File, line["file"])
-        line = line | {"sender": line["from"], "sender_name": line["from_name"], "file": file}
+        revises = line["revises"] and typed(Revised, line["revises"])
+        sender = {"sender": line["from"], "sender_name": line["from_name"]}
+        line = {"kind": "message"} | line | sender | {"file": file, "revises": revises}
     if issubclass(kind, RollCall):
         answer = line["answer"] and typed(Answer, line["answer"])
         line = line | {"sender": line["from"], "sender_name": line["from_name"], "answer": answer}

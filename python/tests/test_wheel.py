@@ -66,6 +66,16 @@ class Wheel(unittest.TestCase):
         self.assertEqual((first.text, last.text, self.ann.search("--help")), ("École 1", "ecole 2", []))
         self.assertRaises(swarmpost.BadInput, self.ann.search, " ")
 
+    def test_a_message_is_corrected_and_withdrawn(self) -> None:
+        first = self.ann.send("Bob", "North", id="-7", revise=True)
+        self.ann.send_many([Draft("Bob", "South", id="-7")], revise=True)
+        self.assertEqual(self.ann.correct(first.row, AWKWARD).kind, "correction")
+        self.assertEqual(texts(self.bob, 3), ["", "", AWKWARD])
+        self.assertEqual(self.ann.withdraw(("Bob", "-7")).row, self.ann.withdraw(first.row).row)
+        *earlier, last = mail(self.bob, 4)
+        self.assertTrue(all(message.withdrawn for message in earlier) and last.revises and last.revises.id == "-7")
+        self.assertRaises(BadInput, self.bob.withdraw, 1)
+
     def test_a_roll_call_is_corrected_and_closed(self) -> None:
         calls = self.ann.roll_calls
         self.bob.add_contact("Ann", self.ann.address())

@@ -26,3 +26,4 @@
 - [Between the page's box and the outbox](page-unqueued.md)
 - [An order has versions](order-versions.md)
 - [A name is written once](a-name-is-written-once.md)
+- [Corrections, withdrawals and replies](corrections.md)

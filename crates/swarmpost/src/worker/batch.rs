@@ -10,7 +10,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use swarmpost_base::limits::MESSAGE_BYTES_MAX;
 use swarmpost_client::requests::{self as ask, Post, Who};
-use swarmpost_client::{Handle, Message, Packed, Row};
+use swarmpost_client::{Handle, Kind, Message, Packed, Row};
 use tokio::sync::mpsc;
 
 use super::attach::attach;
@@ -183,6 +183,8 @@ fn compose(send: &Send, line: &[u8]) -> anyhow::Result<Post> {
     if text.is_empty() && file.is_none() {
         bail!("it has neither `text` nor `file`");
     }
-    let message = Message { text, urgent: urgent.unwrap_or(send.urgent), ..attach(send, file.as_deref())? };
+    let kind = if label.is_some() { send.kind() } else { Kind::Message };
+    let message =
+        Message { text, kind, urgent: urgent.unwrap_or(send.urgent), ..attach(send, file.as_deref())? };
     Ok(Post { to: Who::Named(to), packed: Packed::with_compression(&message, !send.no_compress)?, label })
 }

@@ -41,6 +41,8 @@ pub async fn save(session: &Session, save: Save) -> anyhow::Result<()> {
     let entry = client.call(ask::GetEntry { row })?;
     if entry.parts == 0 && entry.message.file_name.is_none() {
         return Err(Exit::BadInput.because(format!("#{row} has no file")));
+    } else if client.call(ask::GetLine { row }).is_ok_and(|line| line.withdrawn) {
+        return Err(Exit::BadInput.because(format!("#{row} has been withdrawn")));
     }
     if matches!(entry.state, State::Held { .. } | State::Downloading) {
         client.call(ask::RequestFile { row })?;

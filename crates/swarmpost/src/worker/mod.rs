@@ -22,6 +22,7 @@ mod people;
 mod people_file;
 mod printer;
 mod repair;
+mod revise;
 mod safety_calls;
 mod search;
 mod secrets;
@@ -61,6 +62,10 @@ pub enum Command {
     /// Queue a message, and try to send it
     #[command(after_help = send::EXAMPLES)]
     Send(send::Send),
+    /// Give a message of yours new words, for everybody who has it
+    Correct(revise::Correct),
+    /// Take a message of yours back, from everybody who has it
+    Withdraw(revise::Withdraw),
     /// Fetch new messages, and print them
     Fetch(fetch::Fetch),
     /// Connect, send and fetch all that waits, and hang up
@@ -199,6 +204,8 @@ async fn dispatch(command: Command, session: &Session) -> anyhow::Result<()> {
         Command::Init(join) => account::init(session, join).await,
         Command::Address { qr } => account::address(session, qr),
         Command::Send(send) => send::send(session, send).await,
+        Command::Correct(given) => revise::correct(session, given).await,
+        Command::Withdraw(given) => revise::withdraw(session, given).await,
         Command::Fetch(fetch) => fetch::fetch(session, fetch).await,
         Command::Sync(patience) => link::sync(session, patience).await,
         Command::Ui { port } => page::serve(session, port, false).await,

@@ -205,10 +205,10 @@ impl Writer {
     }
 
     fn is_unchanged(&self, token: Token, line: &Line) -> Result<bool, Error> {
-        let file_state = |line: &Line| line.file.as_ref().map(|file| file.state);
+        let state =
+            |line: &Line| (line.file.as_ref().map(|file| file.state), line.superseded, line.withdrawn);
         let now = || self.client.call(ask::GetNews { token, only_new: self.after.is_none() });
-        Ok(self.may_print()?
-            && matches!(now()?, Some(News::Message(now, _)) if file_state(&now) == file_state(line)))
+        Ok(self.may_print()? && matches!(now()?, Some(News::Message(now, _)) if state(&now) == state(line)))
     }
 
     /// Files in the home would undo what a passphrase is for, and one may be set while this follows.

@@ -8,7 +8,7 @@ use serde::Serialize;
 use swarmpost_base::{PublicKey, limits::MESSAGE_BYTES_MAX};
 use swarmpost_client::requests as ask;
 use swarmpost_client::social::{InputError, Line, LineState, NAME_MOVED};
-use swarmpost_client::{Error, Handle, Message, Packed, Row, State};
+use swarmpost_client::{Error, Handle, Kind, Message, Packed, Row, State};
 use tokio::time::Instant;
 
 use super::attach::{MESSAGE_LIMIT, PHOTO_LIMIT, attach, read_bounded};
@@ -55,13 +55,23 @@ pub struct Send {
     #[arg(long)]
     pub no_compress: bool,
     /// Any name for this message. However often it is sent under the same one, it is shown once
-    #[arg(long, allow_hyphen_values = true)]
+    #[arg(long, allow_hyphen_values = true, group = "ids")]
     id: Option<String>,
+    /// If --id has been used for other words, correct that message
+    #[arg(long, requires = "ids", conflicts_with_all = ["file", "photo"])]
+    revise: bool,
     /// Send a message for each line of standard input: an object with `to`, and any of `text`, `file`, `id` and `urgent`
-    #[arg(long, group = "files", conflicts_with_all = ["to", "text", "photo", "id"])]
+    #[arg(long, groups = ["files", "ids"], conflicts_with_all = ["to", "text", "photo", "id"])]
     json_lines: bool,
     #[command(flatten)]
     pub delivery: Delivery,
+}
+
+impl Send {
+    /// See [`ask::Post`].
+    pub fn kind(&self) -> Kind {
+        if self.revise { Kind::Correction } else { Kind::Message }
+    }
 }
 
 #[derive(Args, Clone, Copy)]
@@ -185,7 +195,32 @@ async fn queue_and_report(
         }
     }
     // Each is reported, and the first failure gives the exit code.
-    Vec::from_iter(tried?.into_iter().map(|one| report(session, &client, send, one))).into_iter().collect()
+    let advice = |line: &Line| match send.id {
+        // Each has an ID of its own, and no --id stands for them all.
+        None if send.file.len() > 1 => {
+            "the files stay queued, so do not send them again. `swarmpost sync` goes on".into()
+        }
+        None => format!("sending it again with --id {} is safe", line.id),
+        Some(_) => "sending it again with the same --id is safe".into(),
+    };
+    Vec::from_iter(tried?.into_iter().map(|one| report(session, &client, send.delivery, advice, one)))
+        .into_iter()
+        .collect()
+}
+
+/// Does for a letter that another command has queued what `send` does for a message.
+pub async fn send_queued(
+    session: &Session,
+    client: &Handle,
+    delivery: Delivery,
+    row: Row,
+) -> anyhow::Result<()> {
+    let advice = |_: &Line| "it stays queued, and repeating the command is safe".into();
+    let sending = async {
+        let tried = try_queued(client, delivery, &[row], None).await?;
+        tried.into_iter().try_for_each(|one| report(session, client, delivery, advice, one))
+    };
+    sending.await.map_err(|error| tell_queued(&[row], error))
 }
 
 fn former_photo(send: &Send) -> Option<Message> {
@@ -203,6 +238,15 @@ async fn try_to_send(
     let queued = client.call(ask::PostAll { posts }).map_err(doubt_queueing)?;
     let group = queued[0].1;
     *rows = queued.into_iter().map(|(row, _)| row).collect();
+    try_queued(client, delivery, rows, group).await
+}
+
+async fn try_queued(
+    client: &Handle,
+    delivery: Delivery,
+    rows: &[Row],
+    group: Option<PublicKey>,
+) -> anyhow::Result<Vec<Tried>> {
     let owed = || group.map_or(Ok(Vec::new()), |group| client.call(ask::ListOwed { group: Some(group) }));
     let mut lines = Vec::new();
     client.each_line(rows, |line| {
@@ -218,7 +262,7 @@ async fn try_to_send(
         let wait = async |limit: Duration| {
             let began = Instant::now();
             let mut is_saved = true;
-            for &row in rows.iter() {
+            for &row in rows {
                 is_saved = is_saved
                     && client.wait_saved(row, limit.saturating_sub(began.elapsed())).await? == State::Saved;
             }
@@ -240,14 +284,24 @@ async fn try_to_send(
 /// An owner may have committed just before it was lost.
 pub fn doubt_queueing(error: Error) -> anyhow::Error {
     match error {
-        Error::Input(_) | Error::Seal(_) | Error::OutboxFull | Error::NoRoom { .. } | Error::RoundProxy => {
-            error.into()
-        }
+        Error::Input(_)
+        | Error::NoMessage
+        | Error::Seal(_)
+        | Error::OutboxFull
+        | Error::NoRoom { .. }
+        | Error::RoundProxy => error.into(),
         error => anyhow::anyhow!("{error}. Before sending it again, see whether `swarmpost outbox` lists it"),
     }
 }
 
-fn report(session: &Session, client: &Handle, send: &Send, tried: Tried) -> anyhow::Result<()> {
+/// `advice` says what to do if it is not confirmed in time.
+fn report(
+    session: &Session,
+    client: &Handle,
+    delivery: Delivery,
+    advice: impl Fn(&Line) -> String,
+    tried: Tried,
+) -> anyhow::Result<()> {
     let Tried { line: queued @ Line { row, .. }, group, turned_away } = tried;
     let line = match client.call(ask::GetLine { row }) {
         // Its timer has run out while the others went.
@@ -281,8 +335,13 @@ fn report(session: &Session, client: &Handle, send: &Send, tried: Tried) -> anyh
     }
     match line.latest_state() {
         LineState::Saved => Ok(()),
-        LineState::Failed if let Some(reason) = line.reason.as_ref().filter(|it| it.starts_with(NAME_MOVED)) => Err(Exit::Failed
-            .because(format!("not sent, since {reason}. See `swarmpost contact list`, and send it again"))),
+        LineState::Failed
+            if let Some(reason) = line.reason.as_ref().filter(|it| it.starts_with(NAME_MOVED)) =>
+        {
+            Err(Exit::Failed.because(format!(
+                "not sent, since {reason}. See `swarmpost contact list`, and send it again"
+            )))
+        }
         LineState::Failed if let Some(reason) = &line.reason => {
             Err(Exit::BadInput.because(format!("{reason}; choose another")))
         }
@@ -290,26 +349,27 @@ fn report(session: &Session, client: &Handle, send: &Send, tried: Tried) -> anyh
             Err(Exit::Failed.because("the message was damaged on this device; send it again"))
         }
         // Not a refusal: an attempt from before the pass was revoked may have arrived.
-        LineState::Queued | LineState::Unknown if let Some(why) = &turned_away && send.delivery.wait => {
+        LineState::Queued | LineState::Unknown
+            if let Some(why) = &turned_away
+                && delivery.wait =>
+        {
             Err(Exit::Unknown.because(why.clone()))
         }
-        state if state.is_unsent() && let Some(why) = &turned_away && !send.delivery.wait => {
+        state
+            if state.is_unsent()
+                && let Some(why) = &turned_away
+                && !delivery.wait =>
+        {
             session.output.note(format!("Warning: {why}."));
             Ok(())
         }
-        _ if !send.delivery.wait => Ok(()),
+        _ if !delivery.wait => Ok(()),
         LineState::Cancelled if line.reason.is_some() => {
             Err(Exit::Unknown.because(format!("it was {outcome}")))
         }
         LineState::Cancelled => Err(Exit::Failed.because("it was cancelled")),
         LineState::Refused => Err(Exit::Refused.because(outcome)),
-        // Each has an ID of its own, and no --id stands for them all.
-        _ if send.id.is_none() && send.file.len() > 1 => Err(Exit::Unknown.because(
-            "not confirmed in time; the files stay queued, so do not send them again. `swarmpost sync` goes on",
-        )),
-        _ if send.id.is_none() => Err(Exit::Unknown
-            .because(format!("not confirmed in time; sending it again with --id {} is safe", line.id))),
-        _ => Err(Exit::Unknown.because("not confirmed in time; sending it again with the same --id is safe")),
+        _ => Err(Exit::Unknown.because(format!("not confirmed in time; {}", advice(&line)))),
     }
 }
 
@@ -320,14 +380,17 @@ fn has_ended_options() -> bool {
         && words.windows(2).any(|pair| pair[0] != "--id" && pair[1] == "--")
 }
 
+/// The text that an argument gives, which is standard input for `-`.
+pub fn text_of(argument: &str) -> anyhow::Result<String> {
+    if argument != "-" || has_ended_options() {
+        return Ok(argument.to_owned());
+    }
+    String::from_utf8(read_bounded(Ok(io::stdin()), "standard input", MESSAGE_LIMIT)?)
+        .map_err(|_| anyhow::anyhow!("standard input is not UTF-8 text; send it with --file"))
+}
+
 fn compose(send: &Send) -> anyhow::Result<Vec<Message>> {
-    let mut text = match send.text.as_deref() {
-        Some("-") if !has_ended_options() => {
-            String::from_utf8(read_bounded(Ok(io::stdin()), "standard input", MESSAGE_LIMIT)?)
-                .map_err(|_| anyhow::anyhow!("standard input is not UTF-8 text; send it with --file"))?
-        }
-        text => text.unwrap_or_default().to_owned(),
-    };
+    let mut text = text_of(send.text.as_deref().unwrap_or_default())?;
     if text.is_empty() && send.text.as_deref() == Some("-") && send.file.is_empty() && send.photo.is_none() {
         anyhow::bail!("standard input is empty, so there is nothing to send");
     }
@@ -339,7 +402,12 @@ fn compose(send: &Send) -> anyhow::Result<Vec<Message>> {
             bytes <= FILES_BYTES_MAX,
             "one `send` takes at most 100 MiB of files; --json-lines takes any amount"
         );
-        messages.push(Message { text: std::mem::take(&mut text), urgent: send.urgent, ..attached });
+        messages.push(Message {
+            text: std::mem::take(&mut text),
+            urgent: send.urgent,
+            kind: send.kind(),
+            ..attached
+        });
     }
     Ok(messages)
 }

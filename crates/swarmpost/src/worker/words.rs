@@ -4,7 +4,7 @@ use indicatif::DecimalBytes;
 use jiff::{Timestamp, tz::TimeZone};
 use swarmpost_base::WallTime;
 use swarmpost_client::social::{Doubt, FileState, Line, LineState};
-use swarmpost_client::{Error, Kind};
+use swarmpost_client::{Error, Kind, Row};
 
 /// A heading, and under it the text. That is indented, so that nothing in it can pass for another message's heading.
 pub fn message(line: &Line, path: Option<&str>) -> String {
@@ -24,14 +24,25 @@ pub fn message(line: &Line, path: Option<&str>) -> String {
         let to = line.group.as_ref().or(line.to_name.as_ref()).or(line.to.as_ref());
         heading += &format!("you to {}  ({})", to.map_or("a group", String::as_str), state(line));
     }
-    heading += match line.kind {
-        Kind::Message => "",
-        Kind::Timer => "  (a change of timer)",
-        Kind::Receipt => "  (a receipt)",
+    let revised = || named(line.revises.as_ref().and_then(|it| it.row));
+    heading += &match line.kind {
+        Kind::Message => String::new(),
+        Kind::Timer => "  (a change of timer)".into(),
+        Kind::Receipt => "  (a receipt)".into(),
+        Kind::Correction => format!("  CORRECTS {}", revised()),
+        Kind::Withdrawal => format!("  WITHDRAWS {}", revised()),
     };
     heading.extend(line.disappears_after.map(|seconds| format!("  (disappears after {})", period(seconds))));
     heading += if line.urgent && !line.superseded { "  URGENT" } else { "" };
-    heading += if line.superseded { "  SUPERSEDED: this order no longer stands" } else { "" };
+    heading += match (line.superseded, line.withdrawn, &line.former_text) {
+        (false, ..) => "",
+        (_, true, _) => "  WITHDRAWN",
+        (_, _, Some(_)) => "  SUPERSEDED by a correction",
+        _ => "  SUPERSEDED: this order no longer stands",
+    };
+    heading.extend(line.revised_by.map(|row| format!(": see #{row}")));
+    heading
+        .extend(line.former_text.iter().flat_map(|text| text.lines()).map(|text| format!("\n  was: {text}")));
     let file = line.file.as_ref().map(|file| {
         let place = match (file.state, path, file.expires_at) {
             (_, Some(path), _) => path.to_owned(),
@@ -52,6 +63,10 @@ pub fn message(line: &Line, path: Option<&str>) -> String {
     });
     heading.extend(line.text.lines().map(|text| format!("\n    {text}")).chain(file));
     heading
+}
+
+fn named(row: Option<Row>) -> String {
+    row.map_or("a message that is not on this device".to_owned(), |row| format!("#{row}"))
 }
 
 /// In the largest unit that is exact.

@@ -15,6 +15,7 @@ mod input;
 mod labels;
 mod lagging;
 mod left_open;
+mod letters;
 mod mail;
 mod mending;
 mod names;

@@ -16,6 +16,10 @@ pub enum Kind {
     Timer,
     /// Its author has had the letter that it is about.
     Receipt,
+    /// New words for the message that it is about, from that message's author.
+    Correction,
+    /// Its author takes back the message that it is about.
+    Withdrawal,
 }
 
 /// How a device treats one [`Kind`].
@@ -35,7 +39,8 @@ pub struct Rules {
 
 impl Kind {
     /// In the order of their numbers.
-    pub const ALL: [Self; 3] = [Self::Message, Self::Timer, Self::Receipt];
+    pub const ALL: [Self; 5] =
+        [Self::Message, Self::Timer, Self::Receipt, Self::Correction, Self::Withdrawal];
 
     /// The kind with this number, unless it is a later release's.
     pub fn numbered(number: u8) -> Option<Self> {
@@ -45,7 +50,7 @@ impl Kind {
     /// The table.
     pub const fn rules(self) -> Rules {
         let [is_shown, notifies, is_kept, is_copied, may_wait] = match self {
-            Self::Message => [true, true, true, true, false],
+            Self::Message | Self::Correction | Self::Withdrawal => [true, true, true, true, false],
             Self::Timer => [false, false, false, false, false],
             Self::Receipt => [false, false, true, true, true],
         };

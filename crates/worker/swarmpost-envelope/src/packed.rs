@@ -43,6 +43,11 @@ impl Packed {
         Ok(Self { message: message.clone(), compress, rest })
     }
 
+    /// Packs another message, with compression only if this one has it.
+    pub fn in_place_of(&self, other: &Message) -> Result<Self, SealError> {
+        Self::with_compression(other, self.compress)
+    }
+
     /// The same message as releases before 0.5.0 packed it, of which a swarm may hold some parts.
     pub fn without_sketch(&self) -> Self {
         Self { rest: self.rest.as_ref().map(|_| Rest::of(&self.message, self.compress)), ..self.clone() }

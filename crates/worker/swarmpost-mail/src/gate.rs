@@ -108,7 +108,7 @@ impl Gate for Tx<'_> {
     }
 
     fn prepare_resend(&self, record: &Record) -> Result<bool> {
-        self.safety_calls().prepare_resend(record)
+        Ok(!self.has_lost_its_revision(record)? && self.safety_calls().prepare_resend(record)?)
     }
 
     fn timer_of(&self, row: Row, record: &Record) -> Result<Option<Timer>> {

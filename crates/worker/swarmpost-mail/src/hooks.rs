@@ -21,6 +21,7 @@ impl Tx<'_> {
             &Trust,
             &features::timers::Hooks,
             &RollCalls,
+            &features::revisions::Hooks,
             &features::devices::Hooks,
             &People,
         ]

@@ -227,4 +227,24 @@ pub enum InputError {
     /// Their names.
     #[error("nobody was added, since these are revoked: {0}. If they have been reinstated, sync first")]
     AddsRevoked(String),
+    /// Only its author can correct or withdraw a message.
+    #[error("#{0} is not a message of yours")]
+    NotYours(Row),
+    /// A roll call keeps its own versions, with who has each.
+    #[error("#{0} belongs to a roll call; use `roll-call correct` or `roll-call close`")]
+    IsOrder(Row),
+    /// A withdrawal is final.
+    #[error("that message has been withdrawn; send a new one")]
+    Withdrawn,
+    /// See [`crate::social::CORRECTION_BYTES_MAX`].
+    #[error(
+        "a correction needs some text, of at most {0} bytes, and takes no file; withdraw the message and send a new one"
+    )]
+    CorrectionSize(usize),
+    /// Sending it again could bring its old words to a reader without the new ones.
+    #[error("that message has been corrected or withdrawn since, so it does not go again")]
+    Superseded,
+    /// No message has had the label.
+    #[error("this device knows no message of yours with that ID in that conversation")]
+    UnknownId,
 }

@@ -65,6 +65,7 @@ pub(crate) enum Kind {
     LongerTimer,
     UndatedDecision,
     TimerDecision,
+    Revisions,
 }
 
 impl<T: Serialize + DeserializeOwned> Table<T> {

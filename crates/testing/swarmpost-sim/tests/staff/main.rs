@@ -9,6 +9,7 @@ mod devices;
 mod earlier;
 mod in_force;
 mod left_open;
+mod letters;
 mod losses;
 mod outsiders;
 mod posters;

@@ -138,7 +138,7 @@ commands!(
 fn stored_file(tx: &Tx, row: Row) -> Result<Option<StoredFile>> {
     let entry = tx.entry(row)?;
     let outgoing = entry.outgoing;
-    let file = if entry.message.file_name.is_some() { tx.line(entry)?.file } else { None };
+    let file = if entry.message.file_name.is_some() { tx.line_as_written(&entry)?.file } else { None };
     let file = file.filter(|file| file.state == FileState::Here);
     Ok(file.map(|file| StoredFile { row, outgoing, name: file.name, bytes: file.bytes }))
 }

@@ -1,7 +1,7 @@
 //! Queueing messages. The caller packs them, so that the core need not wait for a codec.
 
 use swarmpost_base::PublicKey;
-use swarmpost_envelope::{Message, PHOTO_FILE_BYTES_MAX, Packed};
+use swarmpost_envelope::{Kind, Message, PHOTO_FILE_BYTES_MAX, Packed};
 use swarmpost_mail::social::{InputError, Preparation, Problem, Unqueued};
 use swarmpost_mail::{Error, Result, Row, Tx};
 
@@ -43,7 +43,8 @@ queries!(
 commands!(
     /// Puts a message in the outbox. Answers with its row, and with its group if it is a post.
     ///
-    /// However often it is sent under one `label`, it is shown once.
+    /// However often it is sent under one `label`, it is shown once. With a label, a [`Kind::Correction`] is sent as a
+    /// message the first time, and corrects that message whenever its words differ.
     fn Post(tx: &Tx, to: Who, packed: Packed, label: Option<String>) -> Result<(Row, Option<PublicKey>)> {
         post(tx, Post { to, packed, label })
     }
@@ -131,7 +132,22 @@ commands!(
 
     /// Takes a message out of the outbox. Answers with whether an attempt may have stored it already.
     fn Cancel(tx: &Tx, row: Row) -> Result<bool> {
+        tx.cancel_unsent(row)
+    }
+
+    /// Gives a message of the worker's new words. Answers with the correction's row.
+    fn Correct(tx: &Tx, row: Row, text: String) -> Result<Row> {
+        tx.correct(row, &text)
+    }
+
+    /// Takes one back. Answers with the withdrawal's row, or with its own if it had not left and is only cancelled.
+    fn Withdraw(tx: &Tx, row: Row) -> Result<Row> {
         tx.withdraw(row)
+    }
+
+    /// The same, for the message that was sent under a label.
+    fn WithdrawLabelled(tx: &Tx, to: Who, label: String) -> Result<Row> {
+        tx.withdraw_labelled(&to.recipient(tx)?, &label)
     }
 
     /// Sends a message again that the network may have lost, and that did not go again by itself.
@@ -147,6 +163,12 @@ commands!(
 
 fn post(tx: &Tx, Post { to, packed, label }: Post) -> Result<(Row, Option<PublicKey>)> {
     let key = to.recipient(tx)?;
-    let row = tx.post_packed(&key, packed, label.as_deref())?;
+    let row = match label {
+        Some(label) if packed.message().kind == Kind::Correction => {
+            let message = Message { kind: Kind::Message, ..packed.message().clone() };
+            tx.post_or_correct(&key, packed.in_place_of(&message)?, &label)?
+        }
+        label => tx.post_packed(&key, packed, label.as_deref())?,
+    };
     Ok((row, tx.admin_of(&key)?.map(|_| key)))
 }

@@ -10,7 +10,7 @@ use swarmpost_wire::mail::Refusal;
 
 use crate::people::contacts::About;
 
-use super::{Doubt, InputError, Leaving, Membership, NAME_MOVED};
+use super::{Doubt, InputError, Leaving, Membership, NAME_MOVED, Revised};
 use crate::{Entry, Kind, Loss, Result, Row, State, Tx};
 
 /// Counting further would make the list slow, and tell nobody anything.
@@ -101,7 +101,7 @@ pub struct Line {
     pub row: Row,
     /// The sender's label for it, or else its ID in hexadecimal. Two senders may use the same label.
     pub id: String,
-    /// Left out for a message. Only the outbox lists the other kinds.
+    /// Left out for a message. Only the outbox lists the kinds that are hidden.
     #[serde(default, skip_serializing_if = "is_message")]
     pub kind: Kind,
     /// The sender's address.
@@ -124,8 +124,16 @@ pub struct Line {
     pub text: String,
     /// Whether its sender marked it urgent, and there is no `doubt`.
     pub urgent: bool,
-    /// Whether it is a roll call's order that has since been corrected or closed.
+    /// Whether its words no longer stand. A roll call's order keeps its `text`, and any other message loses it.
     pub superseded: bool,
+    /// Whether that is because its author has withdrawn it. It then has no `file` either.
+    pub withdrawn: bool,
+    /// The start of its text, if a correction has replaced that.
+    pub former_text: Option<String>,
+    /// The correction or withdrawal that stands in its place, if that is on this device.
+    pub revised_by: Option<Row>,
+    /// For a correction or a withdrawal, the message that it changes.
+    pub revises: Option<Revised>,
     /// The seconds that it stays once it is read, or has left the outbox.
     pub disappears_after: Option<u32>,
     /// By the sender's clock.
@@ -261,7 +269,7 @@ impl Tx<'_> {
         let unread = self.db.messages().unread_count(&key, UNREAD_MAX)?;
         let last = self.thread(&key, None, 1)?.pop().map(|mut entry| {
             entry.message.text = entry.message.text.chars().take(PREVIEW_CHARACTERS).collect();
-            self.line_of_head(entry)
+            self.as_it_stands(&entry, self.line_of_head(&entry)?)
         });
         let group = about.group.map(|group| self.group_summary(&key, group)).transpose()?;
         let request = self.is_request(&key, &about)?;
@@ -282,8 +290,19 @@ impl Tx<'_> {
         })
     }
 
-    /// A message with its names filled in, and all of its text if that is on the device.
+    /// A message as it now stands, with its names filled in, and all of its text if that is on the device.
     pub fn line(&self, entry: Entry) -> Result<Line> {
+        self.as_it_stands(&entry, self.line_as_written(&entry)?)
+    }
+
+    /// Adds what other letters say of it.
+    fn as_it_stands(&self, entry: &Entry, mut line: Line) -> Result<Line> {
+        self.mark_revisions(entry, &mut line)?;
+        Ok(line)
+    }
+
+    /// [`Tx::line`], whatever its author has said since. It is not for showing.
+    pub fn line_as_written(&self, entry: &Entry) -> Result<Line> {
         let (long_text, has_file) = (entry.text_bytes > 0, entry.message.file_name.is_some());
         let alone = if long_text { self.text_apart(entry.row, entry.id)? } else { None };
         let mut line = self.line_of_head(entry)?;
@@ -304,7 +323,7 @@ impl Tx<'_> {
         if chosen.is_some() { Ok(chosen) } else { self.staff().name_of(person) }
     }
 
-    fn line_of_head(&self, entry: Entry) -> Result<Line> {
+    fn line_of_head(&self, entry: &Entry) -> Result<Line> {
         let about = self.about(&entry.conversation)?.unwrap_or_default();
         let request = !entry.outgoing && self.is_request(&entry.conversation, &about)?;
         let to_person = entry.outgoing && about.group.is_none() && entry.conversation == entry.mailbox.0;
@@ -312,26 +331,26 @@ impl Tx<'_> {
         let is_waiting = about.group.is_some() && LineState::of(&latest).is_unsent();
         let hold = if is_waiting { self.groups().hold(&entry.conversation)? } else { None };
         let mut file =
-            File::of(&entry, entry.parts == 0 || self.db.files().parts_held(entry.row)? == entry.parts);
+            File::of(entry, entry.parts == 0 || self.db.files().parts_held(entry.row)? == entry.parts);
         let is_unjoined = about.group.is_some_and(|group| group.membership == Membership::Invited);
         if let Some(file) = file.as_mut().filter(|_| is_unjoined && entry.loss == Some(Loss::Barred)) {
             file.reason = Some("it comes once you have joined that group".into());
         }
         let sending_again =
             entry.resend.is_some() && self.db.outbox().get(entry.row)?.is_some_and(|it| it.place < 0);
-        let doubt = if entry.outgoing { None } else { self.doubt_to_show(&entry)? };
+        let doubt = if entry.outgoing { None } else { self.doubt_to_show(entry)? };
         let former = self.staff().former_name(&entry.from)?;
         // What a colleague wrote before they were revoked is no stranger's.
         let request = request && !(about.group.is_none() && former.is_some() && doubt.is_none());
         let name = self.name_of(&entry.from)?.or(former);
         let (from_name, doubted_name) = if doubt.is_none() { (name, None) } else { (None, name) };
-        let superseded = self.safety_calls().is_superseded(&entry)?;
+        let superseded = self.safety_calls().is_superseded(entry)?;
         Ok(Line {
             file,
             sending_again,
             row: entry.row,
             kind: entry.message.kind,
-            id: entry.message.label.unwrap_or_else(|| HEXLOWER.encode(&entry.id.0)),
+            id: entry.message.label.clone().unwrap_or_else(|| HEXLOWER.encode(&entry.id.0)),
             from: self.address_text(&entry.from)?,
             from_name,
             doubt,
@@ -340,13 +359,17 @@ impl Tx<'_> {
             to_name: if to_person { self.name_of(&Address(entry.conversation))? } else { None },
             group: about.group.and(about.name),
             request,
-            text: entry.message.text,
+            text: entry.message.text.clone(),
             urgent: entry.message.urgent && doubt.is_none(),
             superseded,
+            withdrawn: false,
+            former_text: None,
+            revised_by: None,
+            revises: None,
             disappears_after: self.timers().of(entry.row, entry.id)?,
             written_at: entry.stamp.written_at,
             state: LineState::of(&entry.state),
-            resend: entry.resend.map(|delivery| LineState::of(&delivery.state)),
+            resend: entry.resend.as_ref().map(|delivery| LineState::of(&delivery.state)),
             reason: match latest {
                 _ if hold.is_some() => hold,
                 State::Queued

@@ -13,6 +13,9 @@ impl Tx<'_> {
     pub fn resend_lost(&self, row: Row) -> Result<()> {
         let entry = self.entry(row)?;
         match entry.loss.filter(|_| entry.outgoing) {
+            _ if entry.outgoing && self.is_revised(&entry.conversation, &self.listed(row)?.record)? => {
+                Err(InputError::Superseded.into())
+            }
             Some(Loss::GivenUp) if entry.file_deleted => Err(InputError::LostAndDeleted(row).into()),
             Some(Loss::GivenUp) => self.resend(row),
             _ if entry.resend.is_some() && self.outbox_state(row)?.is_some() => Ok(()),

@@ -21,6 +21,7 @@ use swarmpost_store::Keys;
 pub use crate::features::devices::{
     BACKUP_WINDOW_BYTES, BackupPlace, DeviceError, Devices, Grant, OtherDevice, Restoring, Tally, is_backup,
 };
+pub use crate::features::revisions::{CORRECTION_BYTES_MAX, Revised};
 pub use crate::features::safety_calls::{
     Answer, AnswerState, Board, BoardEntry, BoardVersion, Headcount, OwnAnswer, Position, Safety, SafetyCall,
     SafetyCallError, SafetyCalls,
@@ -64,22 +65,35 @@ impl Tx<'_> {
             }
             None => packed,
         };
+        let id = label.map(|label| self.id_for(conversation, label, &packed)).transpose()?;
+        if id.map(|id| self.is_own_revised(conversation, id)).transpose()? == Some(true) {
+            return Err(InputError::Superseded.into());
+        }
+        self.post_under(conversation, &packed, id)
+    }
+
+    /// The same, by an ID. See [`Draft::id`].
+    pub(crate) fn post_under(
+        &self,
+        conversation: &PublicKey,
+        packed: &Packed,
+        id: Option<MessageId>,
+    ) -> Result<Row> {
         self.check_access()?;
         let message = packed.message().clone();
-        let id = label.map(|label| self.id_for(conversation, label, &packed)).transpose()?;
         let about = self.about(conversation)?.unwrap_or_default();
         if about.group.is_some() {
             self.groups().take_up(conversation)?;
         }
         if about.group.is_none() {
-            return self.queue_packed(&Draft { id, ..Draft::to(Address(*conversation), message) }, &packed);
+            return self.queue_packed(&Draft { id, ..Draft::to(Address(*conversation), message) }, packed);
         }
         self.check_may_post(conversation)?;
-        self.queue_packed(&Draft { id, ..Draft::new(Destination::Members(*conversation), message) }, &packed)
+        self.queue_packed(&Draft { id, ..Draft::new(Destination::Members(*conversation), message) }, packed)
     }
 
     /// Takes what [`Tx::post`] queued out of the outbox. Returns whether an attempt may have stored it already.
-    pub fn withdraw(&self, row: Row) -> Result<bool> {
+    pub fn cancel_unsent(&self, row: Row) -> Result<bool> {
         if self.entry(row)?.notice {
             Err(InputError::NoticeStays.into())
         } else if self.cancel(row)? {

@@ -117,8 +117,10 @@ impl Tx<'_> {
 
     fn need(&self, kind: NeedKind, key: PublicKey, row: Row, count: u32) -> Result<Need> {
         // A damaged message must not hide the rest of the list.
-        let message =
-            self.intact(row)?.map(|_| self.entry(row)).transpose()?.map(|it| it.message).unwrap_or_default();
+        let message = match self.intact(row)? {
+            Some(record) if !self.is_revised(&key, &record)? => self.entry(row)?.message,
+            _ => Default::default(),
+        };
         let text = start_of(&message.file_name.filter(|_| message.text.is_empty()).unwrap_or(message.text));
         let name = self.name_of(&Address(key))?.map_or_else(|| self.address_text(&Address(key)), Ok)?;
         Ok(Need { kind, key: HEXLOWER.encode(&key.0), name, count, row: Some(row), text, roll_call: None })

@@ -6,7 +6,7 @@ use swarmpost_envelope::Address;
 use crate::{Entry, Result, Row, Tx, social};
 
 impl Tx<'_> {
-    /// A conversation's urgent messages that are unread, oldest first. None is a stranger's, or has lost its sender's name.
+    /// A conversation's urgent messages that are unread, oldest first. None is a stranger's, has lost its sender's name, or has been revised.
     pub fn unread_urgent(&self, conversation: &PublicKey) -> Result<Vec<Row>> {
         self.each_unread_urgent(conversation)?.collect()
     }
@@ -24,8 +24,10 @@ impl Tx<'_> {
             social::is_request(self, conversation)? && !self.staff().has_revoked(&Address(*conversation))?;
         let marked =
             if is_strangers { Vec::new() } else { self.db.messages().unread_urgent(conversation)? };
-        let sound = |row| match self.intact(row)? {
-            Some(record) if self.staff().doubts(&record)? => Ok(None),
+        let sound = move |row| match self.intact(row)? {
+            Some(record) if self.staff().doubts(&record)? || self.is_revised(conversation, &record)? => {
+                Ok(None)
+            }
             _ => Ok(Some(row)),
         };
         Ok(marked.into_iter().map(sound).filter_map(Result::transpose))

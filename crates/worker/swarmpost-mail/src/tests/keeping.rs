@@ -100,7 +100,7 @@ fn a_message_is_called_cancelled_only_if_it_certainly_was_not_stored() {
         let device = Device::new();
         let row = device.queue(Message::text("a"));
         attempts(&device);
-        let (may_have_left, line) = device.with(|tx| Ok((tx.withdraw(row)?, tx.line(tx.entry(row)?)?)));
+        let (may_have_left, line) = device.with(|tx| Ok((tx.cancel_unsent(row)?, tx.line(tx.entry(row)?)?)));
         assert_eq!([may_have_left, line.reason.is_some()], [device.state(row) == State::Abandoned; 2]);
         device.state(row)
     };

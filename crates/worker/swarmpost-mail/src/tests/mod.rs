@@ -12,6 +12,7 @@ mod layers;
 mod lost;
 mod packing;
 mod relations;
+mod revisions;
 mod room;
 mod search;
 mod sent;

@@ -28,9 +28,9 @@ fn withdrawing_a_post_says_whether_it_may_have_left() {
     let [leaving, queued] = ["a", "b"].map(|text| device.queue(Message::text(text)));
     let parcels = device.ready();
     device.with(|tx| tx.outgoing().open_attempt(&parcels[..1]));
-    assert_eq!([leaving, queued].map(|row| device.with(|tx| tx.withdraw(row))), [true, false]);
+    assert_eq!([leaving, queued].map(|row| device.with(|tx| tx.cancel_unsent(row))), [true, false]);
     assert!(
-        matches!(device.refusal(|tx| tx.withdraw(queued)), Error::Input(InputError::NotInOutbox(row)) if row == queued)
+        matches!(device.refusal(|tx| tx.cancel_unsent(queued)), Error::Input(InputError::NotInOutbox(row)) if row == queued)
     );
 }
 

@@ -11,6 +11,7 @@ use swarmpost_wire::lock::Lock;
 
 use super::history::Stands;
 use super::{Devices, Tally};
+use crate::features::revisions;
 use crate::features::safety_calls::Shared;
 use crate::features::timers::Setters;
 use crate::groups::staff::Dated;
@@ -61,6 +62,8 @@ pub(super) enum Change {
     Stub(PublicKey, MessageId, Kept),
     /// A group's record, in case its swarm has lost it.
     GroupRecord(PublicKey, Box<swarmpost_wire::held::Held>),
+    /// It comes with a message that no longer stands.
+    Revision(revisions::Carried),
 }
 
 impl Change {
@@ -176,6 +179,7 @@ impl Devices<'_> {
                 tx.find(&conversation, id, true)?.map_or(Ok(()), |row| tx.take_stub(row, kept))
             }
             Change::GroupRecord(key, held) => tx.groups().take_backed_up_record(&key, &held),
+            Change::Revision(carried) => tx.take_revision(carried),
             Change::Missed => self.owe_recent(),
             Change::OnlyFor(_) => Ok(()),
             Change::Conversation(key, about) => self.take_conversation(&key, about),

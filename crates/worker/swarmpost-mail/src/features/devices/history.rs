@@ -69,6 +69,7 @@ impl Devices<'_> {
             ends_at: ends_at.unwrap_or(WallTime(tx.wall().0 + u64::from(timer.seconds) * 1000)),
         };
         let is_new = new || !is_sent && phase == Phase::UnderWay;
+        let revision = tx.revision_to_carry(&conversation, record)?;
         to.push(&kind(Box::new(Carried {
             conversation,
             stands_at: tx.db.carrying().stands_at(row)?,
@@ -79,6 +80,7 @@ impl Devices<'_> {
             endorser: if is_sent { None } else { tx.staff().endorser_of(record)? },
             record: listed.record,
         })));
+        revision.into_iter().for_each(|it| to.push(&Change::Revision(it)));
         long_text.into_iter().for_each(|text| to.push(&Change::LongText(conversation, of, text)));
         for index in (0..parts).filter(|_| has_parts) {
             to.push(&Change::Part { conversation, of, is_new, index, body: tx.db.files().part(row, index)? });

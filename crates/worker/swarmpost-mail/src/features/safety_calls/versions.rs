@@ -268,4 +268,10 @@ impl SafetyCalls<'_> {
         let Some(call) = self.get((post.from, id))? else { return Ok(false) };
         Ok(self.order(&call)?.has_superseded(version))
     }
+
+    /// Whether a post belongs to a roll call.
+    pub(crate) fn is_order(self, post: &Entry) -> Result<bool> {
+        let label = Label::parse(post.message.label.as_deref(), post.stamp.written_at);
+        Ok(label.map_or(Ok(None), |label| self.get((post.from, label.id)))?.is_some())
+    }
 }

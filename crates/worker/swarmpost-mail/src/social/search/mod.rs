@@ -52,7 +52,7 @@ pub struct Hits {
 
 impl Tx<'_> {
     /// At most `limit` messages `before` a row whose text or file's name has all of `words`, even inside longer ones.
-    /// It leaves out what blocked people wrote. It may stop early: see [`Hits::next`].
+    /// It leaves out what blocked people wrote, and what has been corrected or withdrawn. It may stop early: see [`Hits::next`].
     pub fn search(&self, words: &str, before: Option<Row>, limit: u32) -> Result<Hits> {
         let words = parse(words)?;
         let (index, grams) = (self.db.search_index(), Grams::of(&words));
@@ -128,15 +128,16 @@ impl Tx<'_> {
     }
 
     fn long_text(&self, row: Row) -> Result<String> {
-        match self.line(self.entry(row)?) {
+        match self.line_as_written(&self.entry(row)?) {
             Err(Error::Incomplete | Error::Unpack) => Ok(String::new()),
             line => Ok(line?.text),
         }
     }
 
     /// A note to oneself is found by its sent half.
-    fn is_left_out(&self, Listed { row, record, .. }: &Listed) -> Result<bool> {
+    fn is_left_out(&self, Listed { row, conversation, record, .. }: &Listed) -> Result<bool> {
         Ok(self.is_hidden(*row)?
+            || self.is_revised(conversation, record)?
             || record.to.is_none() && (self.is_blocked(&record.from)? || self.other_half(*row)?.is_some()))
     }
 }

@@ -1,0 +1,92 @@
+//! Corrections, replies and receipts, beside second devices, thieves and losses.
+
+use super::devices::link;
+use super::*;
+
+impl Org {
+    fn lines(&self, worker: Worker, conversation: PublicKey) -> Vec<Line> {
+        let all = |tx: &Tx| tx.history(&conversation, None, 99)?.into_iter().map(|it| tx.line(it)).collect();
+        self.world.look(worker, all)
+    }
+
+    /// The texts that stand under their author's name.
+    fn standing(&self, worker: Worker, conversation: PublicKey) -> Vec<String> {
+        let lines = self.lines(worker, conversation).into_iter();
+        lines.filter(|it| it.doubt.is_none() && !it.text.is_empty()).map(|it| it.text).collect()
+    }
+
+    fn act<T>(&mut self, worker: Worker, act: impl FnOnce(&Tx) -> Result<T, Error>) -> T {
+        let done = self.world.command(worker, act).unwrap();
+        self.try_sync(worker);
+        done
+    }
+
+    /// What each of two people calls their conversation, or their team.
+    fn keys(&self, [one, other]: [Worker; 2], is_post: bool) -> [PublicKey; 2] {
+        if is_post { [self.key(one, TEAM); 2] } else { [other, one].map(|it| self.world.address(it).0) }
+    }
+
+    fn lose_all_since(&mut self, swarms: impl FnOnce(&mut World)) {
+        swarms(&mut self.world);
+        self.world.run(Duration::from_mins(1));
+        self.world.start_new_history();
+        self.vouch();
+    }
+}
+
+#[test]
+fn either_device_corrects_what_the_other_wrote() {
+    for is_post in [false, true] {
+        let (mut org, [laptop, zoe]) = Org::of(4420, 1);
+        let (phone, [hers, his]) = (link(&mut org, laptop).unwrap(), org.keys([laptop, zoe], is_post));
+        let row = org.write(laptop, hers, "north");
+        [laptop, phone].into_iter().for_each(|it| org.try_sync(it));
+        let copy = org.lines(phone, hers)[0].row;
+        org.act(phone, |tx| tx.correct(copy, "south"));
+        [phone, laptop, zoe].into_iter().for_each(|it| org.try_sync(it));
+        assert_eq!([org.standing(laptop, hers), org.standing(zoe, his)], [["south"]; 2]);
+        org.act(laptop, |tx| tx.withdraw(row));
+        [laptop, phone, zoe].into_iter().for_each(|it| org.try_sync(it));
+        assert!(org.standing(phone, hers).is_empty() && org.standing(zoe, his).is_empty());
+    }
+}
+
+#[test]
+fn what_a_thief_has_changed_stands_again_and_what_its_author_changed_before_does_not() {
+    for (is_post, is_revoked) in [(false, false), (false, true), (true, false)] {
+        let (mut org, [amina, zoe]) = Org::of(4421, 1);
+        let [hers, his] = org.keys([amina, zoe], is_post);
+        let row = org.write(amina, hers, "north");
+        org.act(amina, |tx| tx.correct(row, "south"));
+        let thief = org.seize(amina);
+        org.world.set_online(thief, false);
+        org.world.command(thief, |tx| tx.withdraw(row)).unwrap();
+        org.world.run(Duration::from_mins(2));
+        if is_revoked {
+            org.order(|tx| tx.revoke_staff("0"))
+        } else {
+            assert!(org.sign_out(amina, false))
+        }
+        org.world.run(Duration::from_mins(2));
+        org.try_sync(thief);
+        org.settle(&[zoe]);
+        assert_eq!(org.standing(zoe, his), ["south"], "{is_post} {is_revoked}");
+        assert!(is_post || org.lines(zoe, his).last().unwrap().doubt.is_some());
+    }
+}
+
+#[test]
+fn a_loss_brings_no_words_back_without_their_correction() {
+    for (is_post, is_deleted) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (mut org, [amina, zoe]) = Org::of(4422, 1);
+        let ([hers, his], swarms) = (org.keys([amina, zoe], is_post), org.world.back_up_swarms());
+        let row = org.write(amina, hers, "north");
+        let correction = org.act(amina, |tx| tx.correct(row, "south"));
+        if is_deleted {
+            org.act(amina, |tx| tx.delete(correction));
+        }
+        org.lose_all_since(|world| world.restore_swarms(&swarms));
+        [amina, amina, zoe].into_iter().for_each(|it| org.try_sync(it));
+        assert_eq!(org.standing(zoe, his), (!is_deleted).then_some("south").as_slice(), "{is_post}");
+    }
+}
