@@ -4,7 +4,7 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 
 ## Open
 
-- [N4221: in a crowd, a follower on TCP waits behind the handshakes](N4221-tcp-follower-waits-behind-handshakes.md)
+- [N4340: Firefox without UDP takes 8 s to leave a dead guard](N4340-firefox-without-udp-leaves-a-dead-guard-late.md)
 - [N4240: a disk with slow fsyncs refills very slowly](N4240-slow-fsyncs-starve-a-refill.md)
 - [A read guard can mark a mailbox's reader, and one node can guess from timing](K34-marking-and-timing.md)
 - [Retired directory keys can deceive a worker who missed the hand-over](K38-retired-directory-keys.md)
@@ -816,6 +816,7 @@ The older bugs above are not counted. Fixes caused 79 of the new ones: N2061, N2
 - [N4203: during a slow upload, a sound guard was now and then given up](N4203-probes-wait-for-the-pace.md)
 - [N4204: after all relays had hung, a new follower could wait 8 s](N4204-false-round-trip-after-a-hang.md)
 - [After many restarts of its guards, a follower of 20 groups can miss its five seconds](N4220-follower-of-groups-late-after-restarts.md)
+- [N4221: in a crowd, a follower on TCP waits behind the handshakes](N4221-tcp-follower-waits-behind-handshakes.md)
 - [N4260: a correction was ignored once its caller had gone](N4260-departed-callers-correction-is-ignored.md)
 - [N4261: a book that had been lost counted as one that had revoked nobody](N4261-lost-book-revokes-nobody.md)
 - [N4262: a file that was written with no timer got a later one, and was deleted](N4262-untimed-file-gets-a-later-timer.md)

@@ -9,3 +9,4 @@
 - [Overload that is announced](overload.md)
 - [Guards on several cores](guard-lanes.md)
 - [Appointments at a crowded read guard](appointments.md)
+- [A follower on TCP or in a browser passes a crowd](returning-by-tcp.md)

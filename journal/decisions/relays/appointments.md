@@ -99,7 +99,7 @@ The mean ships, with a target of 150 ms, which lies between the two and below wh
 - **Returning workers prove their address too.** That costs them two round trips in a storm. Letting them skip it would give forged addresses the front of the line.
 - **A worker with an outbox gets no better place.** The read guard would learn when its workers send, and it already sees who is pushed what. So a post that needs news of revocations waits for its author's turn, urgent or not.
 - **A write to the worker's own swarm** is put off from the read at its turn, as from any first read. It is not put off during the wait.
-- **Browsers wait after their handshake.** A page could read a wait from the answer to its knock, but could not show its place in a handshake. A crowd of browsers therefore still costs all its handshakes first, paced, and meanwhile waits in silence. No such crowd has been measured, and no real browser has been held.
+- **Browsers wait after their handshake.** A page could read a wait from the answer to its knock, but could not show its place in a handshake. A crowd of browsers therefore still costs all its handshakes first, paced, and meanwhile waits in silence. No such crowd has been measured. [Followers pass it](returning-by-tcp.md).
 
 ## Cost
 

@@ -122,6 +122,7 @@ impl Dialer {
             meter: meter.clone(),
             duty: hello.duty,
             twice,
+            is_returning: hello.is_returning,
             called: None,
             random: self.random.clone(),
             udp: self.udp.clone(),

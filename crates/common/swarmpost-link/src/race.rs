@@ -42,7 +42,8 @@ pub enum Outcome {
 
 /// `link` is the dial that made the link over QUIC.
 pub async fn race(link: Dial, guard: Contact, strain: Strain) -> Outcome {
-    let dial = link.aside();
+    // A trial is no reason to pass a crowd.
+    let dial = Dial { is_returning: false, ..link.aside() };
     // The guard may say anything.
     let strain = Strain { shared_rtt: strain.shared_rtt.map(|rtt| rtt.min(HANDSHAKE_WAIT)), ..strain };
     let start = Instant::now();

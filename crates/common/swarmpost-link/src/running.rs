@@ -56,7 +56,7 @@ impl Running {
         };
         let was_capped = lock(&meter.device).caps.udp_bytes(Instant::now()).is_some();
         let leaving = lock(&udp).leaving.subscribe();
-        let obstacle = match Box::pin(self.connect(target, hello.is_returning, &mut trial)).await {
+        let obstacle = match Box::pin(self.connect(target, &mut trial)).await {
             Ok(Connected { wire, key, by_quic, is_all_clear }) => {
                 let is_tcp = by_quic.is_none();
                 if is_stranger {
@@ -85,12 +85,7 @@ impl Running {
     }
 
     /// Dials, and waits in line for as long as the guard says.
-    async fn connect(
-        &mut self,
-        mut target: Target,
-        is_returning: bool,
-        trial: &mut Trial,
-    ) -> Result<Connected, Obstacle> {
+    async fn connect(&mut self, mut target: Target, trial: &mut Trial) -> Result<Connected, Obstacle> {
         for _ in 0..HANDSHAKES_MAX {
             let mut waiting = match self.dial.clone().run(target).await? {
                 Reached::Link(connected) => return Ok(connected),
@@ -98,7 +93,7 @@ impl Running {
             };
             // The wait says nothing against QUIC.
             trial.since = None;
-            waiting.until_called(is_returning, self.id, &self.events).await?;
+            waiting.until_called(self.dial.is_returning, self.id, &self.events).await?;
             self.events.send((self.id, GuardEvent::Notice(Notice::TURN))).await.ok();
             (target, self.dial.called, trial.since) =
                 (waiting.guard.into(), Some(waiting.name), Some(Instant::now()));

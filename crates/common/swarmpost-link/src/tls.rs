@@ -9,12 +9,12 @@ use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
 use rustls::crypto::{CryptoProvider, aws_lc_rs, verify_tls13_signature_with_raw_key};
 use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
-use rustls::server::{AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage};
+use rustls::server::{AlwaysResolvesServerRawPublicKeys, ClientHello, NoServerSessionStorage};
 use rustls::sign::CertifiedKey;
 use rustls::time_provider::TimeProvider;
 use rustls::{
-    CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, ServerConfig,
-    SignatureScheme,
+    CertificateError, CipherSuite, ClientConfig, DigitallySignedStruct, DistinguishedName, Error,
+    ServerConfig, SignatureScheme,
 };
 use swarmpost_base::{PublicKey, SigningKey};
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -50,6 +50,13 @@ pub(crate) static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
         kx_groups: vec![aws_lc_rs::kx_group::X25519MLKEM768],
         ..aws_lc_rs::default_provider()
     })
+});
+
+/// A returning worker offers ChaCha20 first, as many phones' browsers do. So a crowded guard knows it before any key exchange.
+static RETURNING_PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
+    let mut provider = CryptoProvider::clone(&PROVIDER);
+    provider.cipher_suites.reverse();
+    Arc::new(provider)
 });
 
 /// What a connection is for. It is named by ALPN, with the level of the protocol.
@@ -110,6 +117,7 @@ impl Identity {
         let mut config =
             builder.with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(self.0.clone())));
         config.alpn_protocols = purpose.names();
+        config.ignore_client_order = true;
         config.session_storage = Arc::new(NoServerSessionStorage {});
         config.send_tls13_tickets = 0;
         Arc::new(config)
@@ -122,11 +130,35 @@ pub fn client_config(
     me: Option<&Identity>,
     server: impl Into<Option<PublicKey>>,
 ) -> Arc<ClientConfig> {
-    let builder = ClientConfig::builder_with_details(PROVIDER.clone(), Arc::new(NoClock))
+    client_config_from(&PROVIDER, purpose, me, server.into())
+}
+
+/// A worker's settings for TCP.
+pub(crate) fn worker_config(guard: Option<PublicKey>, is_returning: bool) -> Arc<ClientConfig> {
+    client_config_from(
+        if is_returning { &RETURNING_PROVIDER } else { &PROVIDER },
+        Purpose::Worker,
+        None,
+        guard,
+    )
+}
+
+/// Whether a worker's first bytes by TCP say that it is returning.
+pub fn is_returning(hello: &ClientHello<'_>) -> bool {
+    hello.cipher_suites().first() == Some(&CipherSuite::TLS13_CHACHA20_POLY1305_SHA256)
+}
+
+fn client_config_from(
+    provider: &Arc<CryptoProvider>,
+    purpose: Purpose,
+    me: Option<&Identity>,
+    server: Option<PublicKey>,
+) -> Arc<ClientConfig> {
+    let builder = ClientConfig::builder_with_details(provider.clone(), Arc::new(NoClock))
         .with_protocol_versions(&[&rustls::version::TLS13])
         .expect("the provider has TLS 1.3 suites")
         .dangerous()
-        .with_custom_certificate_verifier(Arc::new(Pinned(server.into())));
+        .with_custom_certificate_verifier(Arc::new(Pinned(server)));
     let mut config = match me {
         Some(Identity(key)) => {
             builder.with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(key.clone())))

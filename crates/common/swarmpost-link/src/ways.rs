@@ -22,7 +22,7 @@ use crate::door::waiting::{Crowded, Waiting};
 use crate::door::words::{Caller, Name};
 use crate::hopping::Hopping;
 use crate::meter::{Meter, Metered};
-use crate::tls::{self, Purpose};
+use crate::tls;
 use crate::transport::chain::{Chain, Connection, Spares};
 use crate::transport::{End, TcpMux, Wire, quic};
 use crate::udp_record::{Tcp, UdpRecord};
@@ -79,6 +79,7 @@ pub struct Dial {
     pub meter: Arc<Meter>,
     pub duty: Duty,
     pub twice: bool,
+    pub is_returning: bool,
     /// The name under which a guard has called this dial.
     pub called: Option<Name>,
     pub random: Arc<Mutex<Random>>,
@@ -232,7 +233,8 @@ impl Dial {
         let is_all_clear = tls::is_all_clear(stream.get_ref().1.alpn_protocol());
         let (token, duty, device) = (lock(&self.random).random(), self.duty, self.meter.device.clone());
         let redial = move || -> Pin<Box<dyn Future<Output = _> + Send>> {
-            let (dial, connecting) = (self.clone(), connect(&*self.sockets));
+            // A link that is up must not wait behind a crowd for its next connection.
+            let (dial, connecting) = (Self { is_returning: true, ..self.clone() }, connect(&*self.sockets));
             Box::pin(async move {
                 Ok(Box::new(dial.secure(connecting.await?, Some(key)).await?) as Box<dyn Connection>)
             })
@@ -249,8 +251,7 @@ impl Dial {
         stream: Box<dyn ByteStream>,
         key: Option<PublicKey>,
     ) -> std::io::Result<TlsStream<Metered<Box<dyn ByteStream>>>> {
-        tls::connect(tls::client_config(Purpose::Worker, None, key), Metered(stream, self.meter.clone()))
-            .await
+        tls::connect(tls::worker_config(key, self.is_returning), Metered(stream, self.meter.clone())).await
     }
 }
 

@@ -91,8 +91,9 @@ impl Door {
             if first == [rtc::FIRST_BYTE] {
                 swarmpost_link::tune_for_bad_links(&stream)?;
                 let from = stream.peer_addr()?;
-                workers.wait_for_handshake().await;
-                return workers.greet_tcp(from.ip(), RtcStream::new(stream, from, settings.clone())).await;
+                let mut stream = RtcStream::new(stream, from, settings.clone());
+                stream.begin(|is_returning| workers.wait_for_handshake(is_returning)).await?;
+                return workers.greet_tcp(from.ip(), stream).await;
             }
         }
         let start = LazyConfigAcceptor::new(rustls::server::Acceptor::default(), Tcp::new(stream)).await?;
@@ -105,11 +106,10 @@ impl Door {
                 self.offers.iter().find(|(purpose, _)| purpose.names().iter().any(|name| name == asked))
             })
             .ok_or_else(|| violation("this node offers no such protocol"))?;
-        let workers = self.services.workers.as_ref().filter(|_| *purpose == Purpose::Worker);
-        if let Some(workers) = workers {
-            workers.wait_for_handshake().await;
-        }
-        let stream = start.into_stream(workers.map_or(config.clone(), |it| it.tls().config())).await?;
+        let stream = match self.services.workers.as_ref().filter(|_| *purpose == Purpose::Worker) {
+            Some(workers) => workers.accept_tls(start).await?,
+            None => start.into_stream(config.clone()).await?,
+        };
         let (Tcp { stream: socket, .. }, session) = stream.get_ref();
         match (purpose, &self.services) {
             (Purpose::Worker, Services { workers: Some(workers), .. }) => {

@@ -23,14 +23,15 @@ use swarmpost_service::{Event, LinkAction, LinkEvent};
 use swarmpost_wire::link::{
     Down, Greeting, Hello, LinkId, MapStart, Notice, Onion, StreamId, TWICE_BYTES_MAX,
 };
-use tokio::io::{AsyncBufRead, AsyncWrite};
+use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio_rustls::{StartHandshake, server::TlsStream};
 
 use crate::held::{self, Held};
 use crate::lag::{self, Lag};
 use crate::stalls::Stalls;
 use crate::udp::{self, GuardSocket};
-use crate::{lanes, lock, violation};
+use crate::{lanes, lock, tls, violation};
 
 const HELLO_BYTES_MAX: usize = 256;
 const ONION_BYTES_MAX: usize = PAYLOAD_BYTES_MAX + 4096;
@@ -154,9 +155,19 @@ impl WorkerLinks {
         &self.door
     }
 
+    /// Makes a worker's handshake by TLS, at its turn.
+    pub async fn accept_tls<S: AsyncRead + AsyncWrite + Unpin>(
+        &self,
+        start: StartHandshake<S>,
+    ) -> io::Result<TlsStream<S>> {
+        let is_returning = tls::is_returning(&start.client_hello());
+        self.wait_for_handshake(is_returning).await;
+        start.into_stream(self.tls.config()).await
+    }
+
     /// Returns once a connection by TCP may have its handshake.
-    pub async fn wait_for_handshake(&self) {
-        if let Some(turn) = self.door.turn_for_handshake() {
+    pub(crate) async fn wait_for_handshake(&self, is_returning: bool) {
+        if let Some(turn) = self.door.turn_for_handshake(is_returning) {
             turn.await;
         }
     }

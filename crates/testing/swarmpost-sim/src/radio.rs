@@ -12,7 +12,7 @@ use swarmpost_base::{NodeId, Random};
 use swarmpost_client::GuardLinks;
 use swarmpost_client::engine::{Input, Output};
 use swarmpost_link::transport::quic::Port;
-use swarmpost_link::{Dialer, GuardEvent};
+use swarmpost_link::{Dialer, Door, GuardEvent, Turn};
 use swarmpost_map::NodeRole;
 use swarmpost_net::WorkerLinks;
 use swarmpost_radio::{Direction, Host, Link, LinkSpec, MemoryNetwork, Power};
@@ -21,7 +21,7 @@ use swarmpost_wire::link::{Down, LinkId, Obstacle, Onion};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, advance, timeout_at};
-use tokio_rustls::TlsAcceptor;
+use tokio_rustls::LazyConfigAcceptor;
 
 use crate::copies::Witness;
 use crate::{Worker, World};
@@ -338,10 +338,19 @@ impl World {
     /// Puts so many workers in a read guard's line, for those with a profile to meet. The guard lags badly until all
     /// have had their turn, and so lets in only a few each second.
     pub fn crowd(&mut self, guard: NodeId, workers: usize) {
+        self.fill_line(guard, workers, Door::turn_for_onions);
+    }
+
+    /// The same for a crowd of browsers, which wait for their handshakes.
+    pub fn crowd_of_browsers(&mut self, guard: NodeId, workers: usize) {
+        self.fill_line(guard, workers, Door::turn_for_handshake);
+    }
+
+    fn fill_line(&mut self, guard: NodeId, workers: usize, join: fn(&Door, bool) -> Option<Turn>) {
         self.follow_guards();
         let airwaves = self.airwaves();
         let (door, _in_runtime) = (airwaves.guards[&guard].links.door().clone(), airwaves.runtime.enter());
-        let turns = Vec::from_iter((0..workers).filter_map(|_| door.turn_for_onions(false)));
+        let turns = Vec::from_iter((0..workers).filter_map(|_| join(&door, false)));
         tokio::spawn(async move {
             for mut turn in turns {
                 door.note_lag(CROWD_LAG);
@@ -391,11 +400,9 @@ impl World {
         let greeter = links.clone();
         tokio::spawn(async move {
             while let Some(stream) = connections.recv().await {
-                let (handshake, links) =
-                    (TlsAcceptor::from(greeter.tls().config()).accept(stream), greeter.clone());
+                let (start, links) = (LazyConfigAcceptor::new(Default::default(), stream), greeter.clone());
                 tokio::spawn(async move {
-                    links.wait_for_handshake().await;
-                    links.greet_tcp(address.ip(), handshake.await?).await
+                    links.greet_tcp(address.ip(), links.accept_tls(start.await?).await?).await
                 });
             }
         });

@@ -5,9 +5,11 @@ import subprocess
 import sys
 import time
 import traceback
+from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
 
+from crowd import Crowd
 from setting import PUBLIC, Device, Wire, block_udp, nft, port, public_network
 from local_network import ROOT, Worker, each, verdict
 
@@ -117,6 +119,37 @@ def guards_are_killed() -> None:
             assert sorted(device("delivered"), key=int) == texts
 
 
+def guards_are_crowded() -> None:
+    """Waking browsers are told to wait in line. Followers that lose their guard then pass a crowd's handshakes."""
+    native, (first, *others) = Worker(), NODES["read"]
+    with ExitStack() as stack:
+        wires = [(Wire(round_trip=0.05), browser, is_tcp) for browser in BROWSERS for is_tcp in (False, True)]
+        devices = [stack.enter_context(Device(block_udp(wire) if tcp else wire, kind)) for wire, kind, tcp in wires]
+        assert all(native.send(device.address, "waited") for device in devices)
+        for guard in others:
+            guard.stop()
+        with Crowd(first) as crowd:
+            crowd.take_places(700)
+            each(lambda device: device("online", True), devices)
+            told = each(lambda device: device("inLine", 20), devices)
+            assert None not in told, told
+            assert each(lambda device: device("delivered"), devices) == [[]] * len(devices)
+        assert None not in each(lambda device: device("has", 1, 60), devices)
+        others[0].start()
+        assert all(native.send(device.address, "pushed") for device in devices)
+        assert None not in each(lambda device: device("has", 2, 60), devices)
+        with Crowd(others[0]) as crowd:
+            crowd.take_places(0)
+            crowd.begin_handshakes(900)
+            first.stop()
+            assert all(each(lambda device: native.send(device.address, "after the loss"), devices))
+            waits = each(lambda device: device("has", 3, 20), devices)
+            print(f"followers in a crowd waited {waits} ms")
+            assert None not in waits and crowd.has_handshakes_waiting()
+    for guard in first, *others[1:]:
+        guard.start()
+
+
 def failure(check: partial[None]) -> str | None:
     name = " ".join([check.func.__name__, *map(str, check.args)])
     if sys.argv[1:] and not any(word in name for word in sys.argv[1:]):
@@ -140,5 +173,6 @@ CHECKS = [
     *(partial(thin_link_after_a_fast_one, is_tcp) for is_tcp in (False, True)),
     *(partial(clock_is_wrong, days, abs(days) > 7) for days in (-5, 5, -3000, 40)),
 ]
-failed = [name for name in [*each(failure, CHECKS, 4), failure(partial(guards_are_killed))] if name]
+ALONE = [partial(guards_are_killed), partial(guards_are_crowded)]
+failed = [name for name in [*each(failure, CHECKS, 4), *map(failure, ALONE)] if name]
 verdict(not failed, f"failed: {failed}")

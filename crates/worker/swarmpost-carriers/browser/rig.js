@@ -58,6 +58,7 @@ const calls = {
   synced: (/** @type {number} */ seconds) => until(() => rig.is_synced(), seconds),
   /** @type {(count: number, seconds: number) => unknown} */
   has: (count, seconds) => until(() => rig.delivered().length >= count, seconds),
+  inLine: (/** @type {number} */ seconds) => until(() => rig.is_in_line(performance.now()), seconds),
   delivered: () => rig.delivered(),
   state: () => ({ isTcp: rig.used_tcp(), obstacle: rig.obstacle(), bytes: rig.received_bytes(), dials: rig.dials }),
   /** @type {(way: string, host: string, port: number) => unknown} */

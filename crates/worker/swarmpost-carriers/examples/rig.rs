@@ -44,6 +44,11 @@ impl Rig {
         self.engine.store().identity().address().to_string()
     }
 
+    /// Whether a guard has told it to wait.
+    pub fn is_in_line(&self, at: f64) -> bool {
+        self.engine.wait_in_line(now(at).moment).is_some()
+    }
+
     /// Connects, or hangs up.
     pub fn set_online(&mut self, at: f64, online: bool) {
         self.engine.set_online(now(at).moment, online);

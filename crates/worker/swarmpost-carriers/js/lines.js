@@ -33,7 +33,7 @@ export class Lines {
 
   /**
    * @param {number} line
-   * @param {"session" | "channel" | "knock" | "ring"} way
+   * @param {"session" | "channel" | "return" | "knock" | "ring"} way
    * @param {string} host
    * @param {number} port
    * @param {Uint8Array<ArrayBuffer>} all The certificates, end to end.

@@ -4,11 +4,13 @@
 /** Every guard's. They guard nothing: DTLS proves the guard, and the pass admits the worker. */
 const ICE_NAME = "node";
 const ICE_PASSWORD = "0000000000000000000000";
+/** A crowded guard that is given this name lets the handshake go first. */
+const RETURNING_ICE_NAME = "back";
 /** A data channel cannot slow its sender down, so this bounds what waits for a busy worker. */
 const UNTAKEN_BYTES_MAX = 64 << 20;
 
 /** @typedef {{peer: RTCPeerConnection, channel: RTCDataChannel, untaken: number}} Line */
-/** @typedef {{host: string, port: number, hash: ArrayBuffer, way: "channel" | "knock" | "ring"}} Guard */
+/** @typedef {{host: string, port: number, hash: ArrayBuffer, way: "channel" | "return" | "knock" | "ring"}} Guard */
 
 /**
  * Serves the `Carriers` that has the other end of `port`. Returns what hangs up on all of its lines.
@@ -91,7 +93,7 @@ function answer({ host, port, hash, way }, offer) {
     "m=application 9 UDP/DTLS/SCTP webrtc-datachannel",
     "c=IN IP4 0.0.0.0",
     `a=mid:${mid}`,
-    `a=ice-ufrag:${ICE_NAME}`,
+    `a=ice-ufrag:${way === "return" ? RETURNING_ICE_NAME : ICE_NAME}`,
     `a=ice-pwd:${ICE_PASSWORD}`,
     `a=fingerprint:sha-256 ${fingerprint.toUpperCase()}`,
     // A ring waits for a handshake that no guard begins.

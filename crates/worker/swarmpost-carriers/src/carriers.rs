@@ -122,8 +122,12 @@ impl Shared {
         let (orders, next) = self.links.borrow_mut().orders(now, wall());
         for (line, order) in orders {
             match order {
-                Order::Connect { way, address, certificates } => {
-                    let way = if way == Way::WebTransport { "session" } else { "channel" };
+                Order::Connect { way, address, certificates, is_returning } => {
+                    let way = match way {
+                        Way::WebTransport => "session",
+                        Way::WebRtc if is_returning => "return",
+                        Way::WebRtc => "channel",
+                    };
                     let (host, port) = (address.ip().to_canonical().to_string(), address.port());
                     lines.connect(line, way, host, port, &certificates.concat(), certificates.len());
                 }

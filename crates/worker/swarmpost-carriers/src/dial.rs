@@ -17,6 +17,8 @@ use crate::line::{LineId, Order, Orders, Way};
 const WEB_RTC_AFTER: Duration = Duration::from_secs(3);
 /// The same, once WebTransport has been seen to work.
 const WEB_RTC_AFTER_SUCCESS: Duration = Duration::from_secs(8);
+/// The same for a returning reader. By WebTransport it waits behind a crowd's handshakes, since it can say nothing first.
+const WEB_RTC_AFTER_RETURN: Duration = Duration::from_millis(500);
 const WEB_TRANSPORT_TURN: Duration = Duration::from_secs(2);
 const WEB_RTC_TURN: Duration = Duration::from_secs(3);
 /// Longer than WebRTC's six round trips on the worst link.
@@ -65,10 +67,11 @@ impl Dial {
             waits.zip(addresses).map(move |(wait, &address)| (wait, way, address))
         };
         let head_start = match last {
-            None => WEB_RTC_AFTER,
-            Some(Way::WebTransport) => WEB_RTC_AFTER_SUCCESS,
             // WebTransport needs a third of the round trips, so it still wins once it works again.
             Some(Way::WebRtc) => Duration::ZERO,
+            _ if hello.is_returning => WEB_RTC_AFTER_RETURN,
+            Some(Way::WebTransport) => WEB_RTC_AFTER_SUCCESS,
+            None => WEB_RTC_AFTER,
         };
         let waiting = ways(Way::WebTransport, Duration::ZERO).chain(ways(Way::WebRtc, head_start)).collect();
         Some(Self { hello, map_start, key, waiting, began_last: now, tries: Vec::new() })
@@ -92,7 +95,8 @@ impl Dial {
             Way::WebRtc => TIMELESS_DAY..=TIMELESS_DAY,
         };
         let certificates = days.map(|day| certificate(&self.key, day)).collect();
-        let line = orders.begin(Order::Connect { way, address, certificates });
+        let is_returning = self.hello.is_returning;
+        let line = orders.begin(Order::Connect { way, address, certificates, is_returning });
         self.tries.push(Try { line, way, began: now, is_heard: false });
         self.began_last = now;
     }

@@ -27,6 +27,8 @@ pub enum Order {
         address: SocketAddr,
         /// All of one length, in DER.
         certificates: Vec<Vec<u8>>,
+        /// Whether to pass a crowded guard's line, which only WebRTC can ask before its handshake.
+        is_returning: bool,
     },
     /// Asks for a [`News::Heard`]: as of a STUN server by UDP, or by beginning as WebRTC does by TCP.
     Knock {

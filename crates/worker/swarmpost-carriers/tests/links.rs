@@ -22,11 +22,15 @@ fn at(seconds: u64) -> Moment {
 }
 
 fn dial(links: &mut Links, now: Moment, seed: u8) {
+    dial_as(links, now, seed, false);
+}
+
+fn dial_as(links: &mut Links, now: Moment, seed: u8, is_returning: bool) {
     let key = SigningKey::from_seed([seed; 32]).public();
     let output = Output::Dial {
         link: LinkId(now.0),
         target: Target::Relay { key, addresses: vec![([192, 0, 2, 1], 443).into()] },
-        hello: Hello { pass: Pass([1; 16]), duty: Duty::Read, map_version: None, is_returning: false },
+        hello: Hello { pass: Pass([1; 16]), duty: Duty::Read, map_version: None, is_returning },
         twice: false,
         tcp: false,
         map_start: Default::default(),
@@ -92,6 +96,15 @@ fn webrtc_follows_a_silent_or_failed_webtransport_and_next_time_does_not_wait() 
     orders(&mut links, at(0));
     links.hear(at(0), 1, News::Closed);
     assert_eq!(ways(&mut links, at(0)), [Way::WebRtc]);
+}
+
+#[test]
+fn a_returning_reader_soon_tries_webrtc_too_and_says_that_it_is_returning() {
+    let mut links = Links::default();
+    dial_as(&mut links, at(0), 1, true);
+    assert_eq!([0, 400_000].map(|us| ways(&mut links, Moment(us))), [vec![Way::WebTransport], vec![]]);
+    let orders = orders(&mut links, Moment(500_000));
+    assert!(matches!(orders[..], [(_, Order::Connect { way: Way::WebRtc, is_returning: true, .. })]));
 }
 
 #[test]

@@ -22,7 +22,7 @@ use tokio::sync::{Notify, oneshot};
 
 use crate::lock;
 use crate::transport::quic::{Arrears, now};
-use queue::{Path, Queue, Rank, Ticket};
+use queue::{HANDSHAKE_TURNS, Path, Queue, Rank, Ticket};
 use words::{Caller, Cookie, Name, Word};
 
 /// How often a busy guard looks at its lag, and calls the next in line.
@@ -77,13 +77,13 @@ impl Door {
     }
 
     /// The wait of a connection whose address is proven, before its handshake.
-    pub fn turn_for_handshake(&self) -> Option<Turn> {
-        self.turn(Rank::Mute)
+    pub fn turn_for_handshake(&self, is_returning: bool) -> Option<Turn> {
+        self.turn(if is_returning { Rank::Returning } else { Rank::Mute }, HANDSHAKE_TURNS)
     }
 
     /// Its wait after that, before its onions are taken.
     pub fn turn_for_onions(&self, is_returning: bool) -> Option<Turn> {
-        self.turn(rank(is_returning))
+        self.turn(rank(is_returning), 1.0 - HANDSHAKE_TURNS)
     }
 
     /// Says that work has just waited so long for one of the guard's threads.
@@ -152,8 +152,8 @@ impl Door {
         }
     }
 
-    fn turn(&self, rank: Rank) -> Option<Turn> {
-        let (ticket, called) = self.with_queue(|queue| queue.enter(now(), rank))??;
+    fn turn(&self, rank: Rank, cost: f64) -> Option<Turn> {
+        let (ticket, called) = self.with_queue(|queue| queue.enter(now(), rank, cost))??;
         Some(Turn { door: self.clone(), ticket, called })
     }
 

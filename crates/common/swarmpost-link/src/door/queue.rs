@@ -20,7 +20,7 @@ const CALL_AGAIN_AFTER: Duration = Duration::from_secs(1);
 const BURST_SECONDS: f64 = 0.1;
 const BURST_TURNS: [f64; 2] = [2.0, 48.0];
 /// A handshake's share of all that a newcomer costs.
-const HANDSHAKE_TURNS: f64 = 1.0 / 3.0;
+pub const HANDSHAKE_TURNS: f64 = 1.0 / 3.0;
 
 /// The lines, in the order in which they are served.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,13 +43,13 @@ pub struct Ticket(Rank, f64);
 enum Waiter {
     /// A worker who has yet to make its handshake, and is called by a packet.
     Outside(Name),
-    /// A connection, for its handshake or after it.
-    Inside(oneshot::Sender<()>),
+    /// A connection, for its handshake or after it, with the part of a turn which that takes.
+    Inside(oneshot::Sender<()>, f64),
 }
 
 impl Waiter {
-    fn cost(&self, rank: Rank) -> f64 {
-        if matches!(self, Self::Outside(_)) { 1.0 } else { inside_cost(rank) }
+    fn cost(&self) -> f64 {
+        if let Self::Inside(_, cost) = self { *cost } else { 1.0 }
     }
 }
 
@@ -156,10 +156,9 @@ impl Queue {
     }
 
     /// Gives a connection a place, unless it is its turn already. Connections have bounds of their own.
-    pub fn enter(&mut self, now: Instant, rank: Rank) -> Option<(Ticket, oneshot::Receiver<()>)> {
+    pub fn enter(&mut self, now: Instant, rank: Rank, cost: f64) -> Option<(Ticket, oneshot::Receiver<()>)> {
         let (call, called) = oneshot::channel();
-        (!self.takes_turn(now, rank, inside_cost(rank)))
-            .then(|| (self.join(rank, Waiter::Inside(call)), called))
+        (!self.takes_turn(now, rank, cost)).then(|| (self.join(rank, Waiter::Inside(call, cost)), called))
     }
 
     /// About how long until that turn.
@@ -184,11 +183,9 @@ impl Queue {
             while self.turns > 0.0
                 && let Some(waiter) = self.lines[rank as usize].waiters.pop_front()
             {
-                self.lines[rank as usize].served += waiter.cost(rank);
+                self.lines[rank as usize].served += waiter.cost();
                 match waiter {
-                    Waiter::Inside(call) => {
-                        call.send(()).into_iter().for_each(|()| self.spend(inside_cost(rank)))
-                    }
+                    Waiter::Inside(call, cost) => call.send(()).into_iter().for_each(|()| self.spend(cost)),
                     Waiter::Outside(name) => called.push((name, self.call(now, name))),
                 }
             }
@@ -211,7 +208,7 @@ impl Queue {
 
     fn join(&mut self, rank: Rank, waiter: Waiter) -> Ticket {
         let line = &mut self.lines[rank as usize];
-        line.joined += waiter.cost(rank);
+        line.joined += waiter.cost();
         line.waiters.push_back(waiter);
         Ticket(rank, line.joined)
     }
@@ -256,9 +253,4 @@ impl Queue {
             burst.clamp(BURST_TURNS[0], BURST_TURNS[1])
         }
     }
-}
-
-/// A connection waits twice: for its handshake, and then for the rest of its turn.
-fn inside_cost(rank: Rank) -> f64 {
-    if rank == Rank::Mute { HANDSHAKE_TURNS } else { 1.0 - HANDSHAKE_TURNS }
 }

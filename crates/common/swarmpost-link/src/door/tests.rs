@@ -151,8 +151,8 @@ fn the_returning_go_first_and_asking_again_takes_no_second_place() {
 fn a_connection_that_has_left_takes_no_turn() {
     let now = Instant::now();
     let mut queue = crowded(now);
-    (0..100).for_each(|_| drop(queue.enter(now, Rank::Mute)));
-    let (_, mut called) = queue.enter(now, Rank::Waking).unwrap();
+    (0..100).for_each(|_| drop(queue.enter(now, Rank::Mute, HANDSHAKE_TURNS)));
+    let (_, mut called) = queue.enter(now, Rank::Waking, 1.0 - HANDSHAKE_TURNS).unwrap();
     queue.advance(now + SECOND / 5, SECOND);
     assert_eq!(called.try_recv(), Ok(()));
 }

@@ -22,6 +22,8 @@ use crate::violation;
 
 /// Every guard's, and no secret. ICE demands one.
 pub const ICE_PASSWORD: &[u8] = b"0000000000000000000000";
+/// The name that a returning worker's page gives the guard for ICE.
+const RETURNING_NAME: &str = "back";
 /// No browser sends a longer one.
 const PACKET_BYTES_MAX: usize = 2048;
 const LENGTH_BYTES: usize = 2;
@@ -85,6 +87,8 @@ pub struct Channel {
     association: Option<Box<Association>>,
     /// What has been written, and SCTP's window has yet to let out.
     held_bytes: usize,
+    /// What the browser's last check said.
+    pub is_returning: bool,
     /// For the socket.
     pub outgoing: BytesMut,
     /// What the browser has sent on the channel.
@@ -101,6 +105,7 @@ impl Channel {
             dtls: None,
             association: None,
             held_bytes: 0,
+            is_returning: false,
             outgoing: BytesMut::new(),
             incoming: BytesMut::new(),
         }
@@ -110,29 +115,26 @@ impl Channel {
     pub fn read(&mut self, now: Instant, bytes: &[u8]) -> io::Result<()> {
         self.partial.extend_from_slice(bytes);
         while let Some(&length) = self.partial.first_chunk() {
-            let length = usize::from(u16::from_be_bytes(length));
-            if !(1..=PACKET_BYTES_MAX).contains(&length) {
-                return Err(violation("a packet is over its size limit"));
-            }
+            let length = packet_bytes(u16::from_be_bytes(length))?;
             if self.partial.len() < LENGTH_BYTES + length {
                 return Ok(());
             }
             self.partial.advance(LENGTH_BYTES);
             let packet = self.partial.split_to(length);
-            if packet[0] < STUN_BELOW {
-                self.answer_stun(&packet)?;
-                continue;
-            }
-            let Settings { dtls: config, certificate, .. } = &*self.settings;
-            let dtls = self
-                .dtls
-                .get_or_insert_with(|| Dtls::new_auto(config.clone(), certificate.clone(), now).into());
-            dtls.handle_timeout(now).and_then(|()| dtls.handle_packet(&packet)).map_err(io::Error::other)?;
-            for plain in self.drain_dtls()? {
-                self.read_sctp(now, plain)?;
-            }
+            if is_stun(&packet) { self.answer_stun(&packet) } else { self.read_dtls(now, &packet) }?;
         }
         self.partial = BytesMut::new();
+        Ok(())
+    }
+
+    pub fn read_dtls(&mut self, now: Instant, packet: &[u8]) -> io::Result<()> {
+        let Settings { dtls: config, certificate, .. } = &*self.settings;
+        let dtls =
+            self.dtls.get_or_insert_with(|| Dtls::new_auto(config.clone(), certificate.clone(), now).into());
+        dtls.handle_timeout(now).and_then(|()| dtls.handle_packet(packet)).map_err(io::Error::other)?;
+        for plain in self.drain_dtls()? {
+            self.read_sctp(now, plain)?;
+        }
         Ok(())
     }
 
@@ -179,11 +181,12 @@ impl Channel {
     }
 
     /// A browser asks before it begins, and every few seconds after.
-    fn answer_stun(&mut self, packet: &[u8]) -> io::Result<()> {
+    pub fn answer_stun(&mut self, packet: &[u8]) -> io::Result<()> {
         let request = StunMessage::parse(packet).map_err(io::Error::other)?;
         if !request.is_binding_request() || !request.verify(ICE_PASSWORD, sha1_hmac) {
             return Err(violation("no request for a binding"));
         }
+        self.is_returning = request.split_username().is_some_and(|(guards, _)| guards == RETURNING_NAME);
         let mut reply = [0; 128];
         let length = StunMessage::binding_reply(request.trans_id(), self.from)
             .to_bytes(Some(ICE_PASSWORD), &mut reply, sha1_hmac)
@@ -242,6 +245,16 @@ impl Channel {
         }
         self.send(now)
     }
+}
+
+/// Checks the length that stands before a packet.
+pub fn packet_bytes(length: u16) -> io::Result<usize> {
+    let length = Some(usize::from(length)).filter(|length| (1..=PACKET_BYTES_MAX).contains(length));
+    length.ok_or_else(|| violation("a packet is over its size limit"))
+}
+
+pub fn is_stun(packet: &[u8]) -> bool {
+    packet[0] < STUN_BELOW
 }
 
 pub fn frame(packet: &[u8], bytes: &mut BytesMut) {

@@ -11,7 +11,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
-use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncBufRead, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::time::{Instant, Sleep, sleep};
 
 use crate::frame;
@@ -55,6 +55,22 @@ impl<S: AsyncRead + AsyncWrite + Unpin> RtcStream<S> {
     pub fn new(socket: S, from: SocketAddr, settings: Arc<Settings>) -> Self {
         let timer = Box::pin(sleep(Duration::ZERO));
         Self { socket, channel: Channel::new(settings, from), timer, failure: None }
+    }
+
+    /// Answers the browser's checks, which are all that a knock sends. Its handshake then waits for `turn`, which is told
+    /// whether the worker is returning.
+    pub async fn begin<T: Future>(&mut self, turn: impl FnOnce(bool) -> T) -> io::Result<()> {
+        let first = loop {
+            let mut packet = vec![0; channel::packet_bytes(self.socket.read_u16().await?)?];
+            self.socket.read_exact(&mut packet).await?;
+            if !channel::is_stun(&packet) {
+                break packet;
+            }
+            contained(|| self.channel.answer_stun(&packet))?;
+            self.socket.write_all_buf(&mut self.channel.outgoing).await?;
+        };
+        turn(self.channel.is_returning).await;
+        contained(|| self.channel.read_dtls(Instant::now().into_std(), &first))
     }
 
     /// Moves packets both ways, since either direction waits for acknowledgments from the other.

@@ -12,18 +12,18 @@ fn absent(seed: u64, profile: Profile, by_tcp: bool) -> (World, Worker, Worker, 
     let mut world = world(seed, 9, 5);
     let (alice, bob) = (worker_on(&mut world, profile), writer(&mut world));
     if by_tcp {
-        [Direction::Up, Direction::Down]
-            .into_iter()
-            .for_each(|way| world.link_of(alice).block_udp(way, true));
-        world.cut_links(alice);
-        wait(&mut world, "TCP", MINUTE, |world| {
-            world.engine(alice).link_for(Duty::Read).is_some_and(|it| it.tcp)
-        });
+        move_to_tcp(&mut world, alice);
     }
     world.set_online(alice, false);
     let id = text(&mut world, bob, alice);
     world.run(5 * MINUTE);
     (world, alice, bob, id)
+}
+
+fn move_to_tcp(world: &mut World, worker: Worker) {
+    [Direction::Up, Direction::Down].into_iter().for_each(|way| world.link_of(worker).block_udp(way, true));
+    world.cut_links(worker);
+    wait(world, "TCP", MINUTE, |world| world.engine(worker).link_for(Duty::Read).is_some_and(|it| it.tcp));
 }
 
 fn crowd_read_guards(world: &mut World, workers: usize) {
@@ -114,16 +114,31 @@ fn a_write_to_the_own_swarm_is_still_put_off_from_the_read_at_the_workers_turn()
 
 #[test]
 fn a_follower_keeps_its_five_seconds_in_a_crowd_even_if_its_guard_dies() {
+    follower_loses_its_guard(false, |world| crowd_read_guards(world, 2 * CROWD));
+}
+
+#[test]
+fn a_follower_on_tcp_that_loses_its_guard_passes_a_crowd_of_handshakes() {
+    follower_loses_its_guard(true, |world| {
+        relays(world, Duty::Read).into_iter().for_each(|guard| world.crowd_of_browsers(guard, 4 * CROWD));
+        world.run(SECOND);
+    });
+}
+
+fn follower_loses_its_guard(by_tcp: bool, crowd: impl Fn(&mut World)) {
     for phase in 0..12 {
         let mut world = world(4270 + u64::from(phase), 9, 5);
         let (alice, bob) = (worker_on(&mut world, LAN), writer(&mut world));
+        if by_tcp {
+            move_to_tcp(&mut world, alice);
+        }
         let delay = |world: &mut World| {
             let id = text(world, bob, alice);
             wait(world, "the send", MINUTE, |world| is_saved(world, bob, id));
             wait(world, "the text", MINUTE, |world| delivered(world, alice).contains(&id))
         };
         delay(&mut world);
-        crowd_read_guards(&mut world, 2 * CROWD);
+        crowd(&mut world);
         assert!(delay(&mut world) < SECOND);
         world.run(phase * SECOND / 3);
         let own = guard(&world, alice, Duty::Read);

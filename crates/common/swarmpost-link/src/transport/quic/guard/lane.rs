@@ -194,7 +194,7 @@ impl Lane {
     fn receive(&mut self, switch: &mut Switch, now: Instant, incoming: Incoming) {
         let turn = match incoming.remote_address_validated() {
             _ if self.door.knows(incoming.orig_dst_cid()) => None,
-            true => self.door.turn_for_handshake(),
+            true => self.door.turn_for_handshake(false),
             false if self.door.admits_mute_stranger() => None,
             false => return self.ask_for_proof(switch, incoming),
         };
