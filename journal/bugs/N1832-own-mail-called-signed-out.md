@@ -1,6 +1,6 @@
 # N1832: mail that was sent during a sign-out was printed as a thief's
 
-Status: partly fixed
+Status: fixed, but for a limit
 
 - **Found by:** the tester of the record (a model).
 - **How it showed:** 2 of 126 messages from the device that stayed were printed with `signed_out`, and once 24 of 50.
@@ -22,7 +22,15 @@ Status: partly fixed
 - **Fix:** Until the swarm has the move, the key before signs the letter too, and either counts. The old key alone would be wrong once the move is in force.
 - **Test:** `mail_that_leaves_while_its_devices_sign_out_cannot_is_not_called_a_thiefs`, which had been expected to fail.
 - **Cost:** 98 bytes in those letters.
-- **What is left:** A head that was sealed before the sign-out, is late, and is then saved after all, is in doubt until its claim comes. The thief can make the same bytes, and waiting longer for it would let one swarm's outage keep the thief signed in. `open_n1832_…` shows that.
+
+## A head that is saved late
+
+- **Cause:** A head that was sealed before the sign-out, is late, and is then saved after all, was in doubt until its claim came. That claim goes to the same slow swarm, and its sender may be offline by then. Waiting longer would let one swarm's outage keep the thief signed in.
+- **Fix:** The move itself claims the latest 16 letters that are unanswered. A reader calls nothing signed out before it has the lock's dates, so it always has those claims.
+- **Rejected:** A deadline in every send, which the sign-out would wait for, makes slow links fail or the sign-out wait minutes. A key for each run of the program, named in the move, costs every letter a signature, and the next command is another run.
+- **Test:** `a_head_that_a_relay_delivers_after_the_sign_out_…`, which had been expected to fail. It now has both orders of the lock and the letter, and a thief's letter that stays in doubt.
+- **Cost:** 129 bytes in a move that is made while mail is unanswered, which shows anybody that there was some. The claims follow the sealed seeds, since a new field would have changed every stored lock on devices, nodes and operators' folders.
+- **The limit:** A 17th letter waits for the claim by mail, as do notices. A thief with a copy of the home has every stored key, so only a list of the letters can tell them apart, and a lock must have a bound.
 
 ## Answers to a roll call
 

@@ -15,7 +15,13 @@ use crate::record::{Record, SUMS, SignedRecord};
 /// The most moves in one term. The next takes the phrase.
 pub const MOVES_MAX: usize = 12;
 /// The longest [`Move::for_phrase`].
-pub const FOR_PHRASE_BYTES_MAX: usize = 320;
+pub const FOR_PHRASE_BYTES_MAX: usize = 320 + CLAIMS_BYTES;
+/// How many letters a move can claim.
+pub const CLAIMS: usize = 16;
+const CLAIMS_BYTES: usize = 1 + CLAIMS * size_of::<Claim>();
+
+/// Names a letter that was on its way when a move was made. Only its writer and its reader can tell which.
+pub type Claim = [u8; 8];
 
 /// The type of the extra that marks a record as a lock.
 pub(crate) const LOCK_EXTRA: u8 = 16;
@@ -61,8 +67,24 @@ pub struct Move {
     pub key: PublicKey,
     /// By its maker's clock.
     pub at: WallTime,
-    /// The key's seed and some before it, sealed to the rescue key.
+    /// The key's seed and some before it, sealed to the rescue key. That has an odd length, and claims make it even.
     pub for_phrase: Bytes,
+}
+
+impl Move {
+    /// The same, with claims.
+    pub fn claiming(self, claims: [Claim; CLAIMS]) -> Self {
+        Self { for_phrase: [&self.for_phrase[..], &[0], claims.as_flattened()].concat().into(), ..self }
+    }
+
+    /// The sealed seeds, and the claims.
+    pub fn parts(&self) -> (&[u8], &[Claim]) {
+        let all = &self.for_phrase[..];
+        match all.len().checked_sub(CLAIMS_BYTES).filter(|_| all.len().is_multiple_of(2)) {
+            Some(end) => (&all[..end], all[end + 1..].as_chunks().0),
+            None => (all, &[]),
+        }
+    }
 }
 
 /// The registrar's word on a mailbox.

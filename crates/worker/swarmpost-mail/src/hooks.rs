@@ -40,6 +40,7 @@ impl Feature for Trust {
         for key in &record.endorsers {
             tx.staff().note_endorsed_letter(author, record.id, row, Some(*key))?;
         }
+        tx.staff().note_endorsed_letter(author, record.id, row, tx.locks().claimant(record)?)?;
         tx.staff().note_letter(record, record.endorsers.first().copied())
     }
 }

@@ -141,9 +141,14 @@ fn mail_that_leaves_while_its_devices_sign_out_cannot_is_not_called_a_thiefs() {
 }
 
 #[test]
-#[should_panic(expected = "N1832")]
-fn open_n1832_a_head_that_a_relay_delivers_after_the_sign_out_is_not_called_a_thiefs() {
+fn a_head_that_a_relay_delivers_after_the_sign_out_is_not_called_a_thiefs() {
+    [false, true].into_iter().for_each(deliver_after_sign_out);
+}
+
+fn deliver_after_sign_out(is_lock_read_first: bool) {
     let (mut org, [amina, zoe]) = pair_in_two_swarms();
+    let thief = org.seize(amina);
+    org.world.set_online(thief, false);
     let [from, to] = [amina, zoe].map(|worker| org.world.address(worker));
     let seal = |tx: &Tx| {
         tx.post(&to.0, Message::text("help"), None)?;
@@ -161,15 +166,21 @@ fn open_n1832_a_head_that_a_relay_delivers_after_the_sign_out_is_not_called_a_th
     org.world.set_online(amina, false);
     slow.iter().for_each(|node| org.world.start(*node));
     org.world.run(Duration::from_secs(30));
+    // Word of the move overtakes the claim.
+    let hear_of_move = |org: &mut Org| {
+        let hear = |tx: &Tx| swarmpost_client::social::testing::hear_notice(tx, from, &[2, 6, 2, 0]);
+        org.world.command(zoe, hear).unwrap();
+        org.settle(&[zoe]);
+    };
+    is_lock_read_first.then(|| hear_of_move(&mut org));
     let leader = org.world.leader(org.shard_of(zoe)).unwrap();
     let exchange = org.world.ask(leader, late, None);
     org.world.finish(exchange);
-    // Word of the move overtakes the claim.
-    org.world
-        .command(zoe, |tx| swarmpost_client::social::testing::hear_notice(tx, from, &[2, 6, 2, 0]))
-        .unwrap();
-    org.settle(&[zoe]);
+    org.write(thief, to.0, "forged");
+    org.try_sync(zoe);
+    (!is_lock_read_first).then(|| hear_of_move(&mut org));
     assert_eq!(org.line(zoe, from.0, "help").unwrap().doubt, None, "N1832");
+    assert_eq!(org.line(zoe, from.0, "forged").unwrap().doubt, Some(Doubt::SignedOut));
 }
 
 #[test]

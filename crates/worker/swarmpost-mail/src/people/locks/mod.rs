@@ -4,6 +4,7 @@
 //! `docs/protocol/staff.md` explains them.
 
 mod job;
+mod late;
 mod own;
 mod rivals;
 
@@ -274,6 +275,7 @@ impl Locks<'_> {
         let seen =
             record.map_or((RecordId::default(), person.0), |signed| (signed.id(), signed.record.reader));
         LOCKS.put(tx, person.as_bytes(), &Watched { person, lock: lock.clone(), seen })?;
+        self.hear_claims(&person, &lock)?;
         tx.changes.borrow_mut().mailboxes |= person == tx.identity().address();
         if theirs.as_ref() != Some(&lock) {
             return self.set_errand(person, Some(Errand::Offer)).map(|()| Answered::Done);

@@ -133,6 +133,7 @@ impl Tx<'_> {
             .map(|key| key.seal(&info(&me.mailbox()), &codec::encode(&own.seeds)));
         let for_phrase = sealed.and_then(Result::ok).ok_or(InputError::from(StaffError::Taken))?.into();
         let next = Move { key: SigningKey::from_seed(seed).public(), at: self.wall(), for_phrase };
+        let next = locks.claim_unanswered(next)?;
         let lock = match phrase {
             Some(phrase) => Some(lock.rescued(&me.mailbox(), phrase.rescue_keys().signing_key(), next)),
             None => lock.moved(&me.mailbox(), old.latest().signing_key(), next),
@@ -376,7 +377,7 @@ impl Own {
     fn recover(&mut self, mailbox: &MailboxId, lock: &Lock, phrase: &Account) {
         let rescue = phrase.rescue_keys();
         for one in lock.moves() {
-            let opened = rescue.opening_key().open(&info(mailbox), &one.for_phrase).unwrap_or_default();
+            let opened = rescue.opening_key().open(&info(mailbox), one.parts().0).unwrap_or_default();
             let seeds: Vec<[u8; 32]> = codec::decode(&opened).unwrap_or_default();
             if seeds.last().is_some_and(|last| SigningKey::from_seed(*last).public() == one.key) {
                 seeds.into_iter().for_each(|seed| self.add(seed));
