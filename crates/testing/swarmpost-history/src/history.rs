@@ -40,6 +40,8 @@ pub struct History {
     pub(crate) names: Names,
     pub(crate) run: Option<Run>,
     pub(crate) workers: HashMap<Name, Worker>,
+    /// For each class of thin workers, that of the whole ones.
+    pub(crate) thin: BTreeMap<String, String>,
     pub(crate) spells: HashMap<Name, Vec<Spell>>,
     pub(crate) mailboxes: BTreeMap<Name, Mailbox>,
     pub(crate) paths: Vec<record::Path>,
@@ -152,8 +154,10 @@ impl History {
                 down_kbit,
                 polls,
                 steady: is_steady,
+                thin_of,
                 ..
             }) => {
+                self.thin.extend(thin_of.map(|whole| (class.clone(), whole)));
                 let [client, class, mailbox] = [client, class, mailbox].map(|text| self.names.number(&text));
                 self.workers
                     .insert(client, Worker { class, mailbox, rtt, up_kbit, down_kbit, polls, is_steady });

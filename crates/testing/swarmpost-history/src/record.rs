@@ -80,6 +80,9 @@ pub struct Worker {
     /// Whether it never crashes, and its link has no trouble but a little loss.
     #[serde(default, skip_serializing_if = "is_false")]
     pub steady: bool,
+    /// If it is thin, the class of whole workers for which it stands in.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub thin_of: Option<String>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

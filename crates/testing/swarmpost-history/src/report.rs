@@ -12,6 +12,7 @@ use crate::{Figures, History, Promise, Verdict, check};
 const LATENESS_P99_SECONDS_MAX: f64 = 0.5;
 /// A wake-up takes a client some twenty steps, so from here on the lab adds half a second to it.
 const TURN_WAIT_SECONDS_MAX: f64 = 0.025;
+const UNLIKE_SHARE: f64 = 0.1;
 const LISTED_MAX: usize = 20;
 
 /// What a history shows.
@@ -38,6 +39,8 @@ pub struct Report {
     pub lateness: Lateness,
     /// The classes whose clients were short of cores, so that their waits are partly the lab's.
     pub starved: Vec<String>,
+    /// The classes of thin workers that differ from their whole ones, each with how.
+    pub unlike: BTreeMap<String, String>,
     /// The faults applied.
     pub faults: Vec<Fault>,
     /// The nodes that faults spared.
@@ -64,6 +67,11 @@ impl History {
         let starved = self.lateness.turn_waits.iter().filter(|(_, wait)| **wait > TURN_WAIT_SECONDS_MAX);
         Ok(Report {
             starved: starved.map(|(class, _)| class.clone()).collect(),
+            unlike: self
+                .thin
+                .iter()
+                .filter_map(|(thin, whole)| Some((thin.clone(), difference(&figures, thin, whole)?)))
+                .collect(),
             scenario: run.scenario,
             passed: self.problems.is_empty() && promises.values().all(|verdict| verdict.violations == 0),
             seconds: run.measure_to - run.measure_from,
@@ -79,6 +87,22 @@ impl History {
             notes: self.notes.into_iter().collect(),
         })
     }
+}
+
+/// The first figure in which two classes differ by more than a tenth, beyond what the sample of `whole` explains.
+fn difference(figures: &Figures, thin: &str, whole: &str) -> Option<String> {
+    let pair = [figures.classes.get(thin)?, figures.classes.get(whole)?];
+    let [waits, sample] = pair.map(|class| class.waits.get("catch_up"));
+    let share_max = UNLIKE_SHARE + sample.map_or(0.0, |sample| (sample.count as f64).sqrt().recip());
+    let compared = [
+        ("packets up", pair.map(|class| class.packets_up_per_spell)),
+        ("packets down", pair.map(|class| class.packets_down_per_spell)),
+        ("the median catch-up", [waits, sample].map(|waits| Some(waits?.p50))),
+    ];
+    compared.into_iter().find_map(|(name, [thin, whole])| {
+        let (thin, whole) = thin.zip(whole)?;
+        ((thin - whole).abs() > share_max * whole).then(|| format!("{name}: {thin:.1} against {whole:.1}"))
+    })
 }
 
 impl Report {
@@ -115,6 +139,9 @@ impl Report {
                 .filter_map(|&(value, digits, name)| Some(format!("{:.digits$} {name}", value?)))
                 .collect();
             writeln!(f, "  {}", ratios.join("; "))?;
+            if let Some(how) = self.unlike.get(class) {
+                writeln!(f, "  THESE THIN WORKERS ARE UNLIKE THE WHOLE ONES, in {how}")?;
+            }
             if self.starved.contains(class) {
                 writeln!(
                     f,

@@ -164,6 +164,28 @@ fn a_crowd_finds_changed_records_at_starved_guards() {
 }
 
 #[test]
+fn thin_and_whole_staff_fetch_the_changes_to_their_book_and_their_groups() {
+    let (_turn, out) = (take_turn(), tempfile::tempdir().unwrap());
+    let (file, run) = (out.path().join("scenario.toml"), out.path().join("run"));
+    let class = "count = 20, wake_at = '1s', receive = 'poll:300s', syncs = true, backlog = 2";
+    let scenario = format!(
+        "name = 'a'\nduration = '4s'\nfleet = {{ nodes = 10 }}
+        workers = [{{ name = 'thin', {class}, thin_of = 'whole' }}, {{ name = 'whole', {class} }}]
+        groups = [
+            {{ role = 'all-staff', members = 40, others = 400, backlog = 2, posts_per_second = 1, left = 300 }},
+            {{ role = 'team', count = 4, members = 40, backlog = 1, posts_per_second = 0.5, joined = 1 }},
+        ]"
+    );
+    fs::write(&file, scenario).unwrap();
+    assert_passed(&lab().arg("run").arg(&file).arg("--out").arg(&run).output().unwrap());
+    let report = report(&run);
+    let [thin, whole] =
+        ["thin", "whole"].map(|class| report["classes"][class]["packets_down_per_spell"].as_f64().unwrap());
+    // The run has checked the whole workers' books, whose changes alone take over 45 packets.
+    assert!((thin - whole).abs() < 20.0, "{thin} packets for a thin worker, and {whole} for a whole one");
+}
+
+#[test]
 fn a_run_on_many_machines_outlives_one_that_restarts_and_one_that_is_lost() {
     let (_turn, folder) = (take_turn(), tempfile::tempdir().unwrap());
     let [a, b] = rand::random::<[u8; 2]>();

@@ -232,7 +232,8 @@ impl Registry {
         draft.sign(&self.organisation.book, &self.admin, self.admin.public(), poster.public(), body)
     }
 
-    fn place(&self, id: &str) -> (u8, u32) {
+    /// The shelf and the slot of a row.
+    pub fn place(&self, id: &str) -> (u8, u32) {
         let hash = blake3::keyed_hash(&self.places, id.as_bytes());
         let number = u16::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"));
         (FIRST_SHELF + (number / SLOTS_ON_SHELF) as u8, (number % SLOTS_ON_SHELF).into())

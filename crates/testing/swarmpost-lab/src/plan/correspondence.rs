@@ -66,7 +66,7 @@ impl Correspondence {
         let count =
             plan.scenario.traffic.correspondents.unwrap_or(BACKLOG_SENDERS).min(plan.backlog(mailbox).len());
         match mailbox {
-            Mailbox::Group(group) => people.groups[group].members.iter().copied().take(count).collect(),
+            Mailbox::Group(group) => people.groups[group].writers().iter().copied().take(count).collect(),
             Mailbox::Worker(worker) => {
                 let (known, random) =
                     (&self.senders[worker], &mut plan.seed.random("backlog senders", worker));

@@ -16,7 +16,7 @@ pub use correspondence::Correspondence;
 pub use faults::Strike;
 pub use fleet::{Fleet, PlannedNode};
 pub use machines::Machines;
-pub use population::{Mailbox, Population};
+pub use population::{Bystander, Mailbox, Population};
 pub use processes::Process;
 pub use seed::Seed;
 pub use traffic::{PlannedSend, zipf_weight};

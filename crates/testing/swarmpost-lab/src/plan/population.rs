@@ -8,11 +8,13 @@ use rand::{
     seq::{SliceRandom, index},
 };
 use swarmpost_base::MailboxId;
+use swarmpost_client::social::testing::team_nonce;
 use swarmpost_envelope::{Destination, Identity};
-use swarmpost_group::Charter;
+use swarmpost_group::{Charter, POSTERS_MAX};
+use swarmpost_staff::ALL_STAFF;
 
 use super::{Seed, zipf_weight};
-use crate::scenario::{Class, GroupSpec, Scenario};
+use crate::scenario::{Class, GroupSpec, Role, Scenario};
 
 /// Workers who are there from the start connect within this long, or within half the warm-up.
 const ARRIVAL_SECONDS_MAX: f64 = 10.0;
@@ -48,6 +50,24 @@ pub struct PlannedWorker {
 pub struct PlannedGroup {
     pub spec: GroupSpec,
     pub members: Vec<usize>,
+}
+
+impl PlannedGroup {
+    /// The members who may post.
+    pub fn writers(&self) -> &[usize] {
+        let most = if self.spec.role == Some(Role::AllStaff) { POSTERS_MAX } else { usize::MAX };
+        &self.members[..self.members.len().min(most)]
+    }
+}
+
+/// A member of a group who is no worker.
+#[derive(Clone, Copy)]
+pub enum Bystander {
+    Leaver(usize),
+    Joiner(usize),
+    Other(usize),
+    /// Reads a registrar's group afresh at the end.
+    Auditor,
 }
 
 /// One stretch online. The last may have no end.
@@ -126,16 +146,41 @@ impl Population {
 
     /// A group's only admin, who is no worker.
     pub fn founder(&self, group: usize) -> Identity {
-        Identity::from_seed(self.seed.bytes("founder", group))
+        match self.groups[group].spec.role {
+            Some(_) => self.registrar(),
+            None => Identity::from_seed(self.seed.bytes("founder", group)),
+        }
     }
 
-    /// Somebody who leaves or joins a group whose record changes, and is no worker.
-    pub fn passer_by(&self, group: usize, which: usize) -> Identity {
-        Identity::from_seed(self.seed.bytes("passer-by", 2 * group + which))
+    pub fn registrar(&self) -> Identity {
+        Identity::from_seed(self.seed.bytes("registrar", 0))
+    }
+
+    /// If there is one, every worker is on the staff.
+    pub fn all_staff(&self) -> Option<usize> {
+        self.groups.iter().position(|group| group.spec.role == Some(Role::AllStaff))
+    }
+
+    pub fn bystander(&self, group: usize, which: Bystander) -> Identity {
+        let (kind, number) = match which {
+            Bystander::Leaver(number) => ("leaver", number),
+            Bystander::Joiner(number) => ("joiner", number),
+            Bystander::Other(number) => ("other member", number),
+            Bystander::Auditor => ("auditor", 0),
+        };
+        Identity::from_seed(self.seed.bytes(kind, group * swarmpost_group::MEMBERS_MAX + number))
+    }
+
+    pub fn group_name(&self, group: usize) -> String {
+        match self.groups[group].spec.role {
+            Some(Role::AllStaff) => ALL_STAFF.to_owned(),
+            _ => format!("group {group}"),
+        }
     }
 
     pub fn charter(&self, group: usize) -> Charter {
-        Charter::new(&self.founder(group), [0; 16])
+        let nonce = self.groups[group].spec.role.map_or([0; 16], |_| team_nonce(&self.group_name(group)));
+        Charter::new(&self.founder(group), nonce)
     }
 
     pub fn destination(&self, mailbox: Mailbox) -> Destination {

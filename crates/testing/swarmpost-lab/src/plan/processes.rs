@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::Population;
+use crate::scenario::Class;
 
 /// A worker may hold a database's three files and several sockets, and a process may open 20,000.
 const WORKERS_PER_PROCESS_MAX: usize = 1500;
@@ -35,7 +36,7 @@ impl Population {
     pub fn processes(&self, workers: &[usize], cores: usize, sheltered: usize) -> Vec<Process> {
         let mut pools = BTreeMap::<_, Vec<usize>>::new();
         for &worker in workers {
-            let class = self.class(worker);
+            let class = self.pooled_class(worker);
             // One worker on a fast link can keep a thread busy.
             let is_small = class.count < WORKERS_PER_PROCESS_MIN && class.backlog == 0;
             pools.entry((!is_small).then_some(&class.name)).or_default().push(worker);
@@ -56,7 +57,13 @@ impl Population {
     }
 
     fn is_in_crowd(&self, worker: usize) -> bool {
-        self.class(worker).wake_at.is_some() && self.class(worker).count >= CROWD_WORKERS_MIN
+        self.pooled_class(worker).wake_at.is_some() && self.pooled_class(worker).count >= CROWD_WORKERS_MIN
+    }
+
+    /// Whole workers are dealt out among the thin ones that stand in for them, so that no process has many.
+    fn pooled_class(&self, worker: usize) -> &Class {
+        let own = self.class(worker);
+        self.classes.iter().find(|class| class.thin_of.as_ref() == Some(&own.name)).unwrap_or(own)
     }
 
     /// How many like `worker` can download at once without waiting much for each other.

@@ -82,7 +82,7 @@ impl Plan {
             let is_online = |&member: &usize| {
                 people.spells(member).iter().any(|spell| (spell.start..spell.end).contains(&due))
             };
-            let mut drawn = (0..DRAWS_MAX).filter_map(|_| planned.members.choose(random).copied());
+            let mut drawn = (0..DRAWS_MAX).filter_map(|_| planned.writers().choose(random).copied());
             let writer = drawn.find(is_online).unwrap_or(planned.members[0]);
             (
                 writer,

@@ -148,6 +148,11 @@ pub struct Class {
     #[serde(default)]
     pub resend: f64,
     pub crash_every: Option<Span>,
+    /// Whether it also asks what `swarmpost sync` does, each time that it comes online.
+    #[serde(default)]
+    pub syncs: bool,
+    /// The class of whole workers for which its thin ones stand in.
+    pub thin_of: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize)]
@@ -247,6 +252,33 @@ pub struct GroupSpec {
     /// Whether its record has changed since its members last read it.
     #[serde(default)]
     pub changed: bool,
+    /// How many have joined it since then, and how many have been put out. None is a worker.
+    #[serde(default)]
+    joined: usize,
+    #[serde(default)]
+    left: usize,
+    /// Further members, who are no workers.
+    #[serde(default)]
+    pub others: usize,
+    pub role: Option<Role>,
+}
+
+/// What a group is to the organisation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Role {
+    AllStaff,
+    Team,
+}
+
+impl GroupSpec {
+    pub fn joined(&self) -> usize {
+        self.joined.saturating_add(self.changed.into())
+    }
+
+    pub fn left(&self) -> usize {
+        self.left.saturating_add(self.changed.into())
+    }
 }
 
 fn yes() -> bool {

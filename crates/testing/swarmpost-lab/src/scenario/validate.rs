@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use swarmpost_base::limits::SWARM_MEMBERS_MIN;
 
-use super::{Body, Class, Count, Fault, FaultAction, LinkSpec, Scenario, Span, Target, WeightedSize};
+use super::{Body, Class, Count, Fault, FaultAction, LinkSpec, Role, Scenario, Span, Target, WeightedSize};
 
 const NODES_MAX: usize = 20_000;
 const SITES_MAX: usize = 100;
@@ -45,8 +45,11 @@ impl Scenario {
             "workers send, but nobody has a `popularity` above 0"
         );
         for group in &self.groups {
-            // The founder takes one seat, and whoever is replaced another.
-            let members_max = workers.min(swarmpost_group::MEMBERS_MAX - 1 - usize::from(group.changed));
+            // The founder takes one seat, and a registrar's auditor another.
+            let seats =
+                [1, usize::from(group.role.is_some()), group.others, group.left().max(group.joined())];
+            let free = seats.into_iter().fold(swarmpost_group::MEMBERS_MAX, usize::saturating_sub);
+            let members_max = workers.min(free);
             ensure!(group.count <= WORKERS_MAX, "there may be at most {WORKERS_MAX} groups");
             ensure!(
                 (1..=members_max).contains(&group.members),
@@ -55,10 +58,34 @@ impl Scenario {
             within("posts_per_second", group.posts_per_second, RATE_MAX)?;
             urgent(group.urgent, group.body)?;
         }
+        self.validate_staff(workers)?;
         for (place, fault) in self.faults.iter().enumerate() {
             fault
                 .validate(self.duration, self.fleet.sites.is_some())
                 .with_context(|| format!("in fault {} ({})", place + 1, fault.action))?;
+        }
+        Ok(())
+    }
+
+    fn validate_staff(&self, workers: usize) -> Result<()> {
+        let lists = Vec::from_iter(self.groups.iter().filter(|group| group.role == Some(Role::AllStaff)));
+        let has_staff = self.groups.iter().any(|group| group.role.is_some());
+        ensure!(
+            !has_staff || matches!(lists[..], [list] if list.count == 1 && list.members == workers),
+            "a group with a `role` needs exactly one \"all-staff\", whose `members` are all {workers} workers"
+        );
+        for class in &self.workers {
+            let Some(name) = &class.thin_of else { continue };
+            ensure!(
+                has_staff,
+                "{:?} has `thin_of`, which needs a group whose `role` is \"all-staff\"",
+                class.name
+            );
+            ensure!(
+                self.workers.iter().any(|it| it.name == *name && it.thin_of.is_none() && it.count > 0),
+                "the `thin_of` of {:?} must name a class of whole workers",
+                class.name
+            );
         }
         Ok(())
     }

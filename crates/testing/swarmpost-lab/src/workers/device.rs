@@ -14,7 +14,7 @@ use super::{
     Site,
     witness::{Pending, STALL_SECONDS, Witness, hex, short},
 };
-use crate::plan::{Mailbox, PlannedSend};
+use crate::plan::{Bystander, Mailbox, PlannedSend};
 
 pub struct Device {
     pub client: Client,
@@ -173,12 +173,16 @@ pub async fn read_afresh(site: &Rc<Site>, mailbox: Mailbox) -> Result<()> {
     let plan = &site.context.plan;
     let (name, identity) = match mailbox {
         Mailbox::Worker(worker) => (format!("fresh-w{worker}"), plan.population.identity(worker)),
+        // A registrar's device would set about its own work.
+        Mailbox::Group(group) if plan.population.groups[group].spec.role.is_some() => {
+            (format!("fresh-g{group}"), plan.population.bystander(group, Bystander::Auditor))
+        }
         Mailbox::Group(group) => (format!("fresh-g{group}"), plan.population.founder(group)),
     };
     let device = Device::open(site.clone(), name, &Setup::plain(identity), false)?;
     match mailbox {
         Mailbox::Worker(worker) => device.add_contacts(worker)?,
-        Mailbox::Group(group) => site.groups.hand_over(&device.client, &[group])?,
+        Mailbox::Group(group) => site.groups.hand_over(&device.client, &[group], &[])?,
     }
     device.client.set_online(true);
     device.drain().await;

@@ -13,14 +13,22 @@ use swarmpost_group::account::{AccountRecord, AccountState, Claim, Fact, Use};
 use swarmpost_group::{Charter, Entry, Group, Intent, MembershipId, Wish};
 use swarmpost_wire::{
     held::Held,
+    keeping::Keeping,
     mail::{Op, Reply, Request},
     record::{Known, Shelves},
 };
 
 use super::courier::{Courier, Depot};
-use crate::plan::Population;
+use super::staff;
+use crate::plan::{Bystander, Population};
+use crate::scenario::Role;
 
-const AT_ONCE: usize = 256;
+pub const AT_ONCE: usize = 256;
+/// An admin makes a group's changes in so many syncs, as in one working day.
+const ROUNDS: usize = 3;
+
+/// A record, and what its swarm says of it.
+pub type Fetched = (Held, Option<Keeping>);
 
 /// The groups that one process has to do with, each as its founder sees it.
 pub struct Groups(BTreeMap<usize, Founded>);
@@ -31,22 +39,56 @@ struct Founded {
     memberships: HashMap<Address, MembershipId>,
 }
 
-/// Puts the first record of each of `groups`, with all its members in it.
+/// Puts the first record of each of `groups`, with all its members in it, and with the all-staff list the book.
 pub async fn found(depot: &Depot, people: &Population, groups: impl Iterator<Item = usize>) -> Result<()> {
-    let found = |group: usize| {
-        let (founder, charter) = (people.founder(group), people.charter(group));
-        let members = people.groups[group].members.iter().map(|&member| people.identity(member).address());
-        let leaver = people.groups[group].spec.changed.then(|| people.passer_by(group, 0).address());
-        let intents = [Intent { id: [1; 8], made_at: 0, wish: Wish::Add(members.chain(leaver).collect()) }];
-        depot.run(move |courier| async move {
-            let empty = Group::founding(&founder, charter.nonce, &format!("group {group}"), false);
-            let changed = empty.change(&founder, &intents, 0, &mut system_random());
-            let (held, key) =
-                changed.and_then(|changed| changed.next).context("a group cannot be founded")?;
-            upload(&courier, charter.mailbox, &held, 0, &key).await
-        })
+    let found = async |number: usize| {
+        let (planned, founder, charter) =
+            (&people.groups[number], people.founder(number), people.charter(number));
+        let address = |&worker: &usize| people.identity(worker).address();
+        let bystanders = (0..planned.spec.left()).map(Bystander::Leaver);
+        let bystanders = bystanders.chain((0..planned.spec.others).map(Bystander::Other));
+        let bystanders = bystanders.chain(planned.spec.role.map(|_| Bystander::Auditor));
+        let mut members = Vec::from_iter(planned.members.iter().map(address));
+        members.extend(bystanders.map(|which| people.bystander(number, which).address()));
+        // Leavers' leaves are then all over the tree.
+        members.sort();
+        let is_list = planned.spec.role == Some(Role::AllStaff);
+        let posters = is_list.then(|| Wish::AddPosters(planned.writers().iter().map(address).collect()));
+        let wishes = Vec::from_iter([Wish::Add(members)].into_iter().chain(posters));
+        let empty = Group::founding(&founder, charter.nonce, &people.group_name(number), is_list);
+        let (group, key) = depot.run(move |_| async move { next(&empty, &founder, wishes) }).await?;
+        let book = is_list.then(|| staff::first_book(people, &group)).transpose()?;
+        let book = async {
+            let Some((mailbox, held, key)) = book else { return Ok(()) };
+            depot.run(move |courier| async move { upload(&courier, mailbox, &held, 0, &key).await }).await
+        };
+        let record = depot
+            .run(move |courier| async move { upload(&courier, group.mailbox, &group.held, 0, &key).await });
+        tokio::try_join!(record, book).map(drop)
     };
     stream::iter(groups).map(found).buffer_unordered(AT_ONCE).try_collect().await
+}
+
+/// The group after one more record, with the key that uploads that.
+fn next(group: &Group, founder: &Identity, wishes: Vec<Wish>) -> Result<(Group, SigningKey)> {
+    let made_at = group.held.id().number;
+    let intents = Vec::from_iter(wishes.into_iter().map(|wish| Intent { id: rand::random(), made_at, wish }));
+    let changed = group.change(founder, &intents, 0, &mut system_random());
+    let whole = changed.filter(|changed| changed.carried.len() == intents.len());
+    let (held, key) = whole.and_then(|changed| changed.next).context("a group cannot be changed")?;
+    Ok((Group::open(group.mailbox, held, founder, MembershipId::FIRST.leaf)?, key))
+}
+
+/// The record of `mailbox` with these shelves, and what its swarm says of it.
+pub async fn download(courier: &Courier, mailbox: MailboxId, shelves: Shelves) -> Result<Fetched> {
+    let op = Op::GetRecord(Known { shelves, ..Known::default() });
+    let (mut record, mut slots, mut keeping) = (None, Vec::new(), None);
+    for reply in courier.ask(&Request { mailbox, op }, None).await?.0 {
+        let Reply::Record(page) = reply else { bail!("a record came with {reply:?}") };
+        (keeping, record) = (page.keeping(), record.or(page.record));
+        slots.extend(page.slots);
+    }
+    Ok((Held::default().followed_by(record.context("a swarm has lost a record")?, slots), keeping))
 }
 
 impl Groups {
@@ -55,15 +97,7 @@ impl Groups {
         let fetch = |number: usize| {
             let (founder, charter) = (people.founder(number), people.charter(number));
             depot.run(move |courier| async move {
-                let op = Op::GetRecord(Known { shelves: Shelves::ALL, ..Known::default() });
-                let (replies, _) = courier.ask(&Request { mailbox: charter.mailbox, op }, None).await?;
-                let (mut record, mut slots) = (None, Vec::new());
-                for reply in replies {
-                    let Reply::Record(page) = reply else { bail!("a record came with {reply:?}") };
-                    record = record.or(page.record);
-                    slots.extend(page.slots);
-                }
-                let held = Held::default().followed_by(record.context("a swarm has lost a record")?, slots);
+                let (held, _) = download(&courier, charter.mailbox, Shelves::ALL).await?;
                 let group = Group::open(charter.mailbox, held, &founder, MembershipId::FIRST.leaf)?;
                 let memberships =
                     group.roster().context("a swarm has lost part of a record")?.into_iter().collect();
@@ -73,21 +107,45 @@ impl Groups {
         stream::iter(groups).map(fetch).buffer_unordered(AT_ONCE).try_collect().await.map(Self)
     }
 
-    /// Replaces one member, who is no worker, in each of `groups` that is to have changed. So it gets a new key.
-    pub async fn change(&self, depot: &Depot, people: &Population, groups: &[usize]) -> Result<()> {
+    /// Has people join and leave each of `groups`, as its table says. The book follows the all-staff list.
+    pub async fn change(
+        &self,
+        depot: &Depot,
+        people: &Population,
+        groups: &[usize],
+        book: Option<&Held>,
+    ) -> Result<()> {
         let change = async |&number: &usize| {
-            let [leaver, joiner] = [0, 1].map(|which| vec![people.passer_by(number, which).address()]);
-            let intents = [(2, Wish::Remove(leaver)), (3, Wish::Add(joiner))];
-            let intents = intents.map(|(id, wish)| Intent { id: [id; 8], made_at: 0, wish });
-            let group = self.get(number);
-            let changed = group.change(&people.founder(number), &intents, 0, &mut system_random());
-            let (held, key) =
-                changed.and_then(|changed| changed.next).context("a group cannot be changed")?;
-            let (mailbox, base) = (group.mailbox, group.held.id().number);
-            depot.run(move |courier| async move { upload(&courier, mailbox, &held, base, &key).await }).await
+            let (spec, founder) = (people.groups[number].spec, people.founder(number));
+            let (mut group, mut uploads) = (self.get(number).clone(), Vec::new());
+            let mut book = book.filter(|_| spec.role == Some(Role::AllStaff)).cloned();
+            for round in 0..ROUNDS {
+                let leavers = Vec::from_iter((round..spec.left()).step_by(ROUNDS).map(Bystander::Leaver));
+                let joiners = Vec::from_iter((round..spec.joined()).step_by(ROUNDS).map(Bystander::Joiner));
+                let addresses = |all: &[Bystander]| {
+                    Vec::from_iter(all.iter().map(|&which| people.bystander(number, which).address()))
+                };
+                let wishes = [Wish::Remove(addresses(&leavers)), Wish::Add(addresses(&joiners))];
+                for wish in wishes.into_iter().filter(|wish| !wish.people().is_empty()) {
+                    let (base, key);
+                    (base, (group, key)) = (group.held.id().number, next(&group, &founder, vec![wish])?);
+                    uploads.push((group.mailbox, group.held.clone(), base, key));
+                }
+                if let Some(book) = book.as_mut().filter(|_| !leavers.is_empty() || !joiners.is_empty()) {
+                    let (mailbox, held, key) =
+                        staff::next_book(people, &group, book, &[leavers, joiners].concat())?;
+                    uploads.push((mailbox, held.clone(), std::mem::replace(book, held).id().number, key));
+                }
+            }
+            let all = depot.run(move |courier| async move {
+                for (mailbox, held, base, key) in uploads {
+                    upload(&courier, mailbox, &held, base, &key).await?;
+                }
+                Ok(())
+            });
+            all.await
         };
-        let changing = groups.iter().filter(|&&group| people.groups[group].spec.changed);
-        stream::iter(changing).map(change).buffer_unordered(AT_ONCE).try_collect().await
+        stream::iter(groups).map(change).buffer_unordered(AT_ONCE).try_collect().await
     }
 
     pub fn get(&self, group: usize) -> &Group {
@@ -112,15 +170,24 @@ impl Groups {
         stream::iter(all).map(put).buffer_unordered(AT_ONCE).try_collect().await
     }
 
-    /// Gives a client its list and the keys of `groups`, by answering its requests as the swarms would.
-    pub fn hand_over(&self, client: &Client, groups: &[usize]) -> Result<()> {
+    /// Gives a client its list and the keys of `groups`, by answering its requests as the swarms would. A member of staff
+    /// finds their lock and the book among the `others`.
+    pub fn hand_over(
+        &self,
+        client: &Client,
+        groups: &[usize],
+        others: &[(MailboxId, &Fetched)],
+    ) -> Result<()> {
         let (list, lists) = self.list(client.identity(), groups);
         if lists.is_empty() {
             return Ok(());
         }
+        let no_lock = Held::default();
         let listed = lists.last().map(|held| (list.mailbox(), held));
         let records = groups.iter().map(|&group| self.get(group)).map(|group| (group.mailbox, &group.held));
-        let records: HashMap<_, _> = records.chain(listed).collect();
+        let records = records.chain(listed).chain([(client.identity().mailbox(), &no_lock)]);
+        let mut records = HashMap::<_, _>::from_iter(records.map(|(mailbox, held)| (mailbox, (held, None))));
+        records.extend(others.iter().map(|&(mailbox, (held, keeping))| (mailbox, (held, *keeping))));
         client.write(|tx| {
             tx.groups().read_list_again()?;
             while let names = tx.jobs().tasks(0)?
@@ -129,19 +196,19 @@ impl Groups {
                 for (name, _) in names {
                     let Some(task) = tx.jobs().task(name)? else { continue };
                     match (&task.request.op, records.get(&task.request.mailbox)) {
-                        (Op::GetRecord(known), Some(held)) => tx
-                            .jobs()
-                            .take_record(&task, held.pages(known, held.id().number).collect())
-                            .map(drop)?,
+                        (Op::GetRecord(known), Some((held, keeping))) => {
+                            let pages = held.pages(known, held.id().number).with_keeping(*keeping);
+                            tx.jobs().take_record(&task, pages.collect())?;
+                        }
                         // It renews a lease that began a moment ago.
-                        (Op::PutRecord(put), Some(held)) if put.record.id() == held.id() => {
+                        (Op::PutRecord(put), Some((held, _))) if put.record.id() == held.id() => {
                             tx.jobs().take_reply(&task, &Reply::RecordPut)?;
                         }
                         _ => bail!("a device that was handed its groups has more to do: {name:?}"),
                     }
                 }
             }
-            let read = tx.incoming().mailboxes()?.iter().filter(|mailbox| mailbox.record.is_some()).count();
+            let read = tx.incoming().mailboxes()?.iter().filter(|mailbox| mailbox.shared).count();
             ensure!(read == groups.len(), "a device reads {read} of its {} groups", groups.len());
             Ok(())
         })
@@ -160,7 +227,9 @@ impl Groups {
         let mut state = AccountState::default();
         for (group, entry) in groups.iter().map(|group| (group, entry(group))) {
             let founder = Some(entry.charter.founder).filter(|founder| *founder != member.address());
-            state.merge(founder.map(|founder| name(format!("founder {group}"), founder.0, Use::Contact)));
+            let called =
+                entry.charter.registrar().map_or(format!("founder {group}"), |_| "the registrar".into());
+            state.merge(founder.map(|founder| name(called, founder.0, Use::Contact)));
             state.merge([
                 name(entry.name.clone(), entry.charter.conversation(), Use::Given),
                 Fact::Group { entry, named_in: 0 },

@@ -6,6 +6,7 @@ mod crowding;
 mod device;
 mod echoes;
 mod groups;
+mod staff;
 mod witness;
 mod worker;
 
@@ -36,6 +37,7 @@ use crate::{
 };
 pub use courier::{Courier, Depot};
 use groups::Groups;
+use staff::Staff;
 use witness::Witness;
 use worker::Worker;
 
@@ -61,6 +63,7 @@ struct Site {
     process: usize,
     corpus: Arc<Corpus>,
     groups: Groups,
+    staff: Option<Staff>,
     correspondence: Correspondence,
     feed: Feed,
     invite: Invite,
@@ -104,11 +107,13 @@ pub async fn main() -> Result<()> {
     feed.pass(Stage::Founded).await?;
     let read = share.workers.iter().flat_map(|&worker| &people.workers[worker].groups);
     let groups = Groups::fetch(&depot, people, read.chain(&own_groups).copied().collect()).await?;
+    let staff = Staff::enrol(&depot, people, &share.workers).await?;
     let site = Rc::new(Site {
         context,
         process: share.process,
         corpus: corpus.into(),
         groups,
+        staff,
         correspondence,
         feed,
         invite,
@@ -125,7 +130,7 @@ pub async fn main() -> Result<()> {
     backlog::load(&site, &depot, &mailboxes).await?;
     feed.pass(Stage::Stored).await?;
     // Every process has fetched the first records by now, and those are what its workers are handed.
-    site.groups.change(&depot, population, &own_groups).await?;
+    site.groups.change(&depot, population, &own_groups, site.staff.as_ref().map(Staff::book)).await?;
     drop(depot);
     for (writer, post) in (0..population.groups.len()).flat_map(|group| context.plan.posts(group)) {
         sends.entry(writer).or_default().push(post);

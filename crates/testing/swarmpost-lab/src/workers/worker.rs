@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, rc::Rc, sync::Arc, time::Duration};
 
 use anyhow::Result;
-use swarmpost_client::{Home, Row};
+use swarmpost_client::{Home, Row, requests};
 use swarmpost_history::{Record, record};
 use swarmpost_link::Dialer;
 use swarmpost_radio::Link;
@@ -76,6 +76,7 @@ impl Worker {
             up_kbit: class.link.up_kbit,
             down_kbit: class.link.down_kbit,
             polls: class.receive != Receive::Push,
+            thin_of: class.thin_of.clone(),
             steady: class.link.is_steady() && class.crash_every.is_none(),
         }));
         if !class.udp {
@@ -103,7 +104,10 @@ impl Worker {
         };
         let device = Device::open(site.clone(), name, &setup, false)?;
         device.add_contacts(index)?;
-        site.groups.hand_over(&device.client, &plan.population.workers[index].groups)?;
+        match &site.staff {
+            Some(staff) => staff.hand_over(&device.client, &plan.population, index, &site.groups)?,
+            None => site.groups.hand_over(&device.client, &plan.population.workers[index].groups, &[])?,
+        }
         Ok(Self {
             index,
             site,
@@ -164,6 +168,9 @@ impl Worker {
 
     pub async fn drain(self) -> Result<()> {
         self.device.drain().await;
+        if !super::staff::has_changes(&self.device.client, &self.site.context.plan.population, self.index)? {
+            self.site.feed.problem(format!("{}'s book lacks a change", self.device.witness.name()));
+        }
         Ok(())
     }
 
@@ -251,6 +258,11 @@ impl Worker {
         self.device.witness.came_online(start);
         self.link.set_plugged(true);
         self.device.client.set_online(true);
+        if self.site.context.plan.population.class(self.index).syncs
+            && let Err(error) = self.device.client.call(requests::Fetch { ticket: None })
+        {
+            self.site.feed.problem(format!("{} cannot sync: {error}", self.device.witness.name()));
+        }
     }
 
     fn end_spell(&mut self) {

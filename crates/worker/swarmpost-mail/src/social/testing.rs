@@ -31,6 +31,16 @@ pub fn book_mailbox(tx: &Tx) -> Result<Option<MailboxId>> {
     Ok(tx.staff().organisation()?.map(|by| by.book))
 }
 
+/// Has the device fetch the book's changes and throw them away, so that one machine holds thousands of staff.
+pub fn forgo_book(tx: &Tx) -> Result<()> {
+    tx.staff().forgo_book()
+}
+
+/// That of a registrar's group.
+pub fn team_nonce(name: &str) -> [u8; 16] {
+    crate::groups::staff::team_nonce(name)
+}
+
 /// Acts on a notice as if it had arrived in the worker's own mailbox.
 pub fn hear_notice(tx: &Tx, from: Address, notice: &[u8]) -> Result<()> {
     tx.groups().hear(&tx.identity().mailbox(), from, notice)

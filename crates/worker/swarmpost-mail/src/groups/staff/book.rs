@@ -32,6 +32,8 @@ const IS_AS_NEW_AS_LIST: Setting<bool> = Setting::new("book is as new as the lis
 const KEEPING: Setting<BookKeeping> = Setting::new("how the book is kept");
 /// Present once a registrar has asked for its staff's locks, since the last loss that it has heard of.
 const HAS_ASKED_LOCKS: Setting<bool> = Setting::new("locks are read for the book");
+/// Present only on the lab's thin workers, who keep no row.
+const IS_FORGONE: Setting<()> = Setting::new("book is not kept");
 /// More than fit one record.
 const WRITTEN_AT_ONCE: u32 = 256;
 /// About so many colleagues keep each lock that shuts somebody out. Any of them puts it back after a restore of every node.
@@ -269,8 +271,10 @@ impl Staff<'_> {
                 self.forget_asked_locks()?;
             }
         }
-        let is_same = record.as_ref().map(|it| it.id()).unwrap_or_default() == state.id;
-        if !is_same || lacking != Shelves::default() || state.opened != state.id.number {
+        let id = record.as_ref().map(|it| it.id()).unwrap_or_default();
+        if self.0.setting(IS_FORGONE)?.is_some() {
+            self.change_book(|state| (state.id, state.opened) = (id, id.number))?;
+        } else if id != state.id || lacking != Shelves::default() || state.opened != state.id.number {
             let held = self.book_record()?;
             let slots = pages.into_iter().flat_map(|page| page.slots);
             let next = record.map(|record| held.clone().followed_by(record, slots)).unwrap_or_default();
@@ -293,6 +297,10 @@ impl Staff<'_> {
             self.0.set_setting(IS_AS_NEW_AS_LIST, &true)?;
         }
         self.change_book(|state| state.doubts_answered = doubts)
+    }
+
+    pub(crate) fn forgo_book(self) -> Result<()> {
+        self.0.set_setting(IS_FORGONE, &())
     }
 
     /// For a book that its swarm has lost some of, or a device that has.

@@ -32,6 +32,7 @@ pub use error::StaffError;
 pub use import::{Difference, DifferenceKind, Import};
 pub use names::{Colleague, ColleagueState};
 pub use registrar::Invitation;
+pub(crate) use teams::nonce as team_nonce;
 pub use trust::Doubt;
 
 use crate::social::{TaskName, Urgency};

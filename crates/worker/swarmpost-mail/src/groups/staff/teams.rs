@@ -26,7 +26,7 @@ pub(super) fn all_staff(by: &Organisation) -> PublicKey {
     GroupId::new(&Address(by.registrar), &nonce(ALL_STAFF)).conversation()
 }
 
-pub(super) fn nonce(team: &str) -> [u8; 16] {
+pub(crate) fn nonce(team: &str) -> [u8; 16] {
     let mut nonce = *blake3::derive_key("swarmpost 5 team", fold(team).as_bytes())
         .first_chunk()
         .expect("it has 32 bytes");
