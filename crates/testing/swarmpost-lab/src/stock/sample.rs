@@ -16,7 +16,7 @@ use crate::{
 };
 
 const MESSAGES_MAX: usize = 10_000;
-const AT_ONCE: usize = 256;
+const AT_ONCE: usize = 512;
 
 /// Reads the same number of each shard's messages that cannot have expired after `elapsed`. Returns how many in all.
 pub async fn read(context: &Context, stock: Arc<Stock>, elapsed: Duration) -> Result<usize> {
@@ -37,13 +37,11 @@ pub async fn read(context: &Context, stock: Arc<Stock>, elapsed: Duration) -> Re
                     chosen.push((message, cursor));
                 }
             }
-            let at_once = AT_ONCE.div_ceil(stock.shards().count());
-            for some in chosen.chunks(at_once) {
-                let reads = some
-                    .iter()
-                    .map(|(it, cursor)| check(&courier, it.mailbox, it.owner, *cursor, it.items()));
-                futures_util::future::try_join_all(Vec::from_iter(reads)).await?;
-            }
+            let reads =
+                chosen.iter().map(|(it, cursor)| check(&courier, it.mailbox, it.owner, *cursor, it.items()));
+            let reads = stream::iter(Vec::from_iter(reads))
+                .buffer_unordered(AT_ONCE.div_ceil(stock.shards().count()));
+            reads.try_collect::<()>().await?;
             Ok(chosen.len())
         })
     };
