@@ -21,6 +21,8 @@ pub const PART_ENDS: Extra<Vec<Option<u16>>> = Extra::new(24);
 pub const ROOM: Extra<Room> = Extra::new(26);
 /// With a send that has met [`Refusal::MailboxFull`]: it is the answer to a roll call, which no quota keeps out.
 pub const ANSWER: Extra<()> = Extra::new(40);
+/// With a fetch that a timer started, so that nobody expects it to find what was saved in the last two seconds.
+pub const ROUTINE: Extra<()> = Extra::new(53);
 
 /// One onion's request. It names one mailbox.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

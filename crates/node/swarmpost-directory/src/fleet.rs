@@ -10,6 +10,8 @@ use swarmpost_wire::report::{CopyHealth, NodeReport, RoundTrips, ShardReport, re
 use crate::{hindrances::HindranceNews, silences::Silences};
 
 const LOAD_MEMORY: Duration = Duration::from_secs(60);
+/// The share of that for which a new leader listens before it calls a load low.
+const LOAD_KNOWN_AFTER: f64 = 1.0 / 3.0;
 /// A load is lasting once it has held for a whole one of these, and since. No storm is that long.
 const LOAD_PERIOD: Duration = Duration::from_mins(5);
 /// How long a running node may take to learn that it has been admitted.
@@ -350,6 +352,12 @@ impl Fleet {
 
     pub fn load(&self, shard: ShardId) -> f64 {
         self.loads[shard.0 as usize]
+    }
+
+    /// The same without the bias of a leader that is new, once it has listened for long enough.
+    pub fn known_load(&self, shard: ShardId) -> Option<f64> {
+        let listened = (self.now - self.listening_since).div_duration_f64(LOAD_MEMORY);
+        (listened >= LOAD_KNOWN_AFTER).then(|| self.load(shard) / (1.0 - (-listened).exp()))
     }
 
     /// The part of the shard's load that is too new to be lasting.

@@ -14,6 +14,7 @@ mod expiry;
 mod fleet;
 mod founding;
 mod hindrances;
+mod leaders;
 mod lookout;
 mod losses;
 mod moves;

@@ -358,6 +358,7 @@ impl Office {
     fn status(&self, cx: &Context<'_>, state: &State) -> Status {
         // A leader plans nothing until it has listened, so it cannot know that nothing is left to plan.
         let planning = self.steward.is_waiting_to_plan()
+            || self.steward.has_yet_to_see(&state.network, &self.fleet)
             || !self.requests.is_empty()
             || !self.fleet.has_listened(&state.network.roster);
         let mut status = survey::status(cx.me, &state.network, &state.ledger, &self.fleet, planning);

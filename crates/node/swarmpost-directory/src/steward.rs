@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use swarmpost_base::limits::{CRASHES_TOLERATED, RELAY_HOSTS_MIN, SWARM_MEMBERS_MIN};
 use swarmpost_base::{Moment, NodeId, ShardId};
-use swarmpost_map::{Departure, NodeRecord, NodeRole, NodeState, Roster, ShardPlan, Signers, SiteId};
+use swarmpost_map::{
+    Departure, Network, NodeRecord, NodeRole, NodeState, Roster, ShardPlan, Signers, SiteId,
+};
 use swarmpost_wire::report::report_interval;
 
 use crate::fleet::Fleet;
@@ -67,6 +69,17 @@ impl Steward {
     /// Whether a change in the fleet is waiting to be planned for.
     pub fn is_waiting_to_plan(&self) -> bool {
         self.unplanned_since.is_some()
+    }
+
+    /// Whether a storage node has become usable since the last round.
+    pub fn has_yet_to_see(&self, Network { map, roster, .. }: &Network, fleet: &Fleet) -> bool {
+        let unreached = crate::reach::unreached_spares(map, roster, fleet);
+        roster.with_role(NodeRole::Storage).any(|(node, record)| {
+            record.state == NodeState::Active
+                && fleet.is_up(node)
+                && !unreached.contains(&node)
+                && self.stock.0.binary_search_by_key(&node, |(seen, _)| *seen).is_err()
+        })
     }
 
     /// Notes the storage nodes that are staying, and how many nodes are awaited. Returns the former.

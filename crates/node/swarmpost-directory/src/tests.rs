@@ -17,6 +17,7 @@ use crate::admin::{Request, Response};
 use crate::{fleet::Fleet, state::State, steward::Steward, survey};
 
 mod departures;
+mod leaders;
 mod losses;
 mod outlook;
 mod sites;

@@ -16,6 +16,7 @@ mod incarnations;
 mod membership;
 mod node;
 mod peers;
+mod quiet;
 mod recorded;
 mod reserve_file;
 mod rule;

@@ -20,3 +20,4 @@ mod released;
 mod shared_disks;
 mod stops;
 mod suspects;
+mod trailers;

@@ -29,6 +29,8 @@ pub struct Header {
     /// Whether it came on the connection for copies, where it may be late.
     pub is_copy: bool,
     pub wants_pulses: bool,
+    /// Whether rare pulses will do for the sender. If both ends say so, they are rare both ways.
+    pub rests: bool,
     pub stopping: bool,
     pub disk_full: bool,
     /// How much of its copies the receiver may have in flight to the sender, in KiB. One frame is always allowed.
@@ -234,6 +236,8 @@ pub struct Ballot {
     /// Whether the voter counts as a bad disk: it left a damaged tail out of account, or has committed other entries.
     pub damaged: bool,
     pub commit: Position,
+    /// The voter's last entry, so that the winner need not search for where to go on.
+    pub last: Position,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -14,7 +14,7 @@ use swarmpost_base::{Extras, MailboxId, Moment};
 use swarmpost_mail::{Event, Followed, Result, Tx};
 use swarmpost_wire::custody::{EPOCH_NAMES, FIRST_NEW, SHOWN_IN};
 use swarmpost_wire::link::{LinkId, Priority};
-use swarmpost_wire::mail::{Cursor, Fetch, MARKED, Page, Range, Refusal, Reply, Span};
+use swarmpost_wire::mail::{Cursor, Fetch, MARKED, Page, ROUTINE, Range, Refusal, Reply, Span};
 
 use self::open::Open;
 use self::slices::Slice;
@@ -179,7 +179,8 @@ impl Reading {
     ) -> Option<Moment> {
         if let Some(open) = &self.front.open {
             let resting_since = open.resting_since?;
-            return Some(self.wanted_since.unwrap_or(resting_since + RESUBSCRIBE_AFTER));
+            let settles_at = open.settles_at.filter(|_| !self.is_ahead);
+            return Some(self.wanted_since.or(settles_at).unwrap_or(resting_since + RESUBSCRIBE_AFTER));
         }
         let at = match (mode, self.finished_at(network)) {
             (Receive::Poll(interval), Some(last)) if self.wanted_since.is_none() => {
@@ -253,6 +254,9 @@ impl Reading {
             if stored.in_order { Extras::default() } else { slices::asking_for_marks(tx, network, &stored)? };
         if let Some(epochs) = tx.incoming().shown_in(&self.mailbox)? {
             self.front.exchange.extras.set(SHOWN_IN, &epochs);
+        }
+        if routine {
+            self.front.exchange.extras.set(ROUTINE, &());
         }
         let priority = match fetch.span {
             Span::Before(_) => Priority::Backlog,

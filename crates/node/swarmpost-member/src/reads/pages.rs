@@ -5,7 +5,7 @@ use std::{collections::VecDeque, ops::Range, time::Duration};
 use swarmpost_base::Extras;
 use swarmpost_replica::Freshness;
 use swarmpost_wire::mail::{
-    Cursor, Fetch, Lane, MARKED, Marked, Page, Refusal, Reply, SKIP_THROUGH, Span, Tag,
+    Cursor, Fetch, Lane, MARKED, Marked, Page, ROUTINE, Refusal, Reply, SKIP_THROUGH, Span, Tag,
 };
 
 use super::jobs::Want;
@@ -44,6 +44,8 @@ pub struct Pages {
     is_proven: bool,
     /// The same but for the last mail, which full disks can leave in doubt. The rest is sent, and no page claims the end.
     is_start_proven: bool,
+    /// Whether a proof of two seconds ago will do, as it does for a subscription. Until one has been looked for.
+    is_routine: bool,
     /// How many more items are wanted.
     left: u32,
     /// Whether the last page claimed the end.
@@ -64,6 +66,7 @@ impl Pages {
             skip_through: extras.get(SKIP_THROUGH).unwrap_or(0),
             is_proven: false,
             is_start_proven: false,
+            is_routine: extras.get(ROUTINE).is_some(),
             left,
             at_end: false,
             subscribed: false,
@@ -71,6 +74,10 @@ impl Pages {
     }
 
     pub fn next(&mut self, source: &mut Source<'_>) -> Result<Next, Failure> {
+        // Refusals and records still wait for a proof that is newer than the request.
+        if std::mem::take(&mut self.is_routine) {
+            self.is_proven = source.has_recent_proof();
+        }
         // Asked first, so that the disk is read meanwhile.
         if !self.is_proven {
             match source.is_certain() {

@@ -76,6 +76,13 @@ impl Source<'_> {
         )
     }
 
+    /// Whether [`Source::freshness`] needs no new proof.
+    pub fn has_recent_proof(&mut self) -> bool {
+        let is_wanted = |entry: &[u8]| Command::concerns(entry, |mailbox| mailbox == *self.mailbox);
+        let applied = self.ledger.applied();
+        self.replicas.has_proof_about(self.now, self.shard, applied, topic(self.mailbox), is_wanted)
+    }
+
     /// Whether this copy holds all that had been saved when the reader asked. If not yet, the reader should wait.
     pub fn is_certain(&mut self) -> Result<bool, Failure> {
         // A member that says that the locks are not back must not merely be behind.

@@ -23,6 +23,8 @@ use crate::wire::{Ballot, Body, Canvass, Position};
 const FIRST_TURN: Duration = Duration::from_millis(5);
 /// Each voter's turn lasts this long, and two round trips.
 const TURN: Duration = Duration::from_millis(60);
+/// So many short turns make one. Each is long enough for the request of the voter before to arrive.
+const SHORT_TURNS: u32 = 4;
 /// How long a candidate waits for votes, each of which takes an fsync. It grows with failures, up to four times.
 const PATIENCE: Duration = Duration::from_secs(2);
 /// After this many failed campaigns, the next ones come no oftener than [`SLOW_RETRY`].
@@ -63,6 +65,8 @@ struct Campaign {
     term: u64,
     round: u64,
     granted: BTreeMap<NodeId, Standing>,
+    /// Where their logs end.
+    ends: BTreeMap<NodeId, Position>,
     refused: BTreeSet<NodeId>,
     /// Those of the refusers that have committed other entries than this copy.
     diverged: BTreeSet<NodeId>,
@@ -82,9 +86,10 @@ impl Election {
         self.backed.is_some() || self.campaign.as_ref().is_some_and(|campaign| !campaign.trial)
     }
 
-    /// Who voted for this node.
-    pub fn take_supporters(&mut self) -> BTreeMap<NodeId, Standing> {
-        self.campaign.take().map(|campaign| campaign.granted).unwrap_or_default()
+    /// Who voted for this node, and where each one's log ends.
+    pub fn take_supporters(&mut self) -> Vec<(NodeId, Standing, Position)> {
+        let Some(Campaign { granted, ends, .. }) = self.campaign.take() else { return Vec::new() };
+        ends.into_iter().map(|(voter, last)| (voter, granted[&voter], last)).collect()
     }
 }
 
@@ -116,6 +121,14 @@ impl ShardCopy {
 
     pub(super) fn await_turn(&mut self, node: &Node) {
         self.election.due = Some(node.now + self.wait_for_turn(node));
+    }
+
+    /// A voter that trailed the lost leader cannot win, so those that have more do not wait out its turn. They keep their order.
+    fn bring_turn_forward(&mut self, node: &Node) {
+        if self.election.backed.is_none() {
+            self.election.due =
+                self.election.due.min(Some(node.now + self.wait_for_turn(node) / SHORT_TURNS));
+        }
     }
 
     /// A voter that was missing may be the one that an election needs.
@@ -223,6 +236,7 @@ impl ShardCopy {
                 term,
                 round: node.random.random(),
                 granted,
+                ends: BTreeMap::new(),
                 refused: BTreeSet::new(),
                 diverged: BTreeSet::new(),
                 incomparable: BTreeSet::new(),
@@ -281,9 +295,13 @@ impl ShardCopy {
                 round,
                 granted: false,
                 damaged: has_diverged,
+                last: Position::default(),
                 commit: self.commit_position(),
             };
             return self.cast(node, from, ballot);
+        }
+        if trial && self.election.failures == 0 && !self.raft.raft_log.is_up_to_date(last.index, last.term) {
+            self.bring_turn_forward(node);
         }
         let overlooks_tail = self.would_win_but_for_damage(node, last);
         let last = if overlooks_tail { self.position(self.last_index()) } else { last };
@@ -378,6 +396,7 @@ impl ShardCopy {
         };
         campaign.incomparable.extend(is_incomparable.then_some(from));
         if ballot.granted && !has_diverged && !lacks_commit {
+            campaign.ends.insert(from, ballot.last);
             campaign
                 .granted
                 .insert(from, if ballot.damaged { Standing::Refilling(ballot.round) } else { standing });

@@ -71,7 +71,7 @@ impl ShardCopy {
             && self.has_voters_of(committed)
             && self.leader().is_some()
             && now - self.peer_checks.led_at < READ_FRESHNESS / 2;
-        let Some(asked) = self.nearest_majority(node).filter(|_| is_likely) else {
+        let Some(asked) = self.nearest_majority(node, None).filter(|_| is_likely) else {
             self.reads.ask_leader();
             return Duration::ZERO;
         };
@@ -84,16 +84,19 @@ impl ShardCopy {
             overdue_at: Some(overdue_at),
             answers,
         });
-        asked.iter().for_each(|&voter| self.send(node, voter, Body::AskLast { id }));
+        // If this member trails, the leader's answer brings the entries that the others will name.
+        let leader = node.quiet.leader.filter(|leader| *leader != self.me && !asked.contains(leader));
+        asked.iter().chain(&leader).for_each(|&voter| self.send(node, voter, Body::AskLast { id }));
         node.peers.round_trip(asked.into_iter())
     }
 
-    /// The nearest live voters that make a majority with this one.
-    fn nearest_majority(&self, node: &Node) -> Option<Vec<NodeId>> {
+    /// The nearest live voters that make a majority with this one, beginning with `first`.
+    pub(super) fn nearest_majority(&self, node: &Node, first: Option<NodeId>) -> Option<Vec<NodeId>> {
         let others =
             self.membership.all_voters().filter(|&voter| voter != self.me && node.is_live(node.now, voter));
         let mut voters = Vec::from_iter(others);
-        voters.sort_by_key(|&voter| node.peers.round_trip([voter].into_iter()));
+        voters
+            .sort_by_cached_key(|&voter| (Some(voter) != first, node.peers.round_trip([voter].into_iter())));
         let needed = (0..=voters.len()).find(|&count| {
             rule::is_majority(&self.membership, |voter| voter == self.me || voters[..count].contains(&voter))
         })?;

@@ -87,7 +87,8 @@ impl ShardCopy {
             MessageType::MsgRequestPreVoteResponse | MessageType::MsgRequestVoteResponse => {
                 let trial = message.msg_type == MessageType::MsgRequestPreVoteResponse;
                 let ((round, damaged), commit) = (self.election.answering, self.commit_position());
-                self.cast(node, to, Ballot { trial, term, round, granted: !message.reject, damaged, commit });
+                let (granted, last) = (!message.reject, self.position(self.last_index()));
+                self.cast(node, to, Ballot { trial, term, round, granted, damaged, commit, last });
             }
             _ => {}
         }

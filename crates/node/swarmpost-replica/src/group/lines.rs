@@ -93,6 +93,7 @@ impl ShardCopy {
             granted: false,
             damaged: true,
             commit: Position::default(),
+            last: Position::default(),
         };
         match note.body {
             Body::Canvass(Canvass { trial, round, .. }) => {

@@ -16,6 +16,10 @@ use crate::{KIND_DATA, KIND_MEMBERSHIP, READ_FRESHNESS, Topics};
 
 /// How often a member asks while it has readers. It is two ticks, less room for a late one.
 const CHECK_PERIOD: Duration = Duration::from_millis(400);
+/// In a quiet swarm, where a question may need a frame of its own, it asks at every whole one of these.
+const QUIET_CHECK_PERIOD: Duration = Duration::from_secs(1);
+/// For so long after a routine poll, a quiet swarm's leader keeps a proof ready for the next.
+const POLL_MEMORY: Duration = Duration::from_secs(10);
 /// No more entries than this are looked at for a reader, while none can be committed.
 const UNDECIDED_ENTRIES_MAX: usize = 256;
 
@@ -27,6 +31,7 @@ pub struct PeerChecks {
     recent: VecDeque<Check>,
     /// Whether a reader has been here since the last check.
     pub is_wanted: bool,
+    expects_polls_until: Moment,
     /// When a leader was last heard. A member that has lost only the leader would get no mail, so its readers had better leave.
     pub led_at: Moment,
 }
@@ -42,7 +47,12 @@ struct Check {
 
 impl PeerChecks {
     pub fn new(last_id: u64) -> Self {
-        Self { last_id, recent: VecDeque::new(), is_wanted: false, led_at: Moment::default() }
+        let (expects_polls_until, led_at) = Default::default();
+        Self { last_id, recent: VecDeque::new(), is_wanted: false, expects_polls_until, led_at }
+    }
+
+    pub fn note_poll(&mut self, now: Moment) {
+        self.expects_polls_until = now + POLL_MEMORY;
     }
 
     /// The topics that were followed at every recent check, so that the leader has long known of them.
@@ -62,15 +72,24 @@ impl ShardCopy {
         // The reader that a headcount served has most likely gone.
         self.peer_checks.is_wanted &=
             self.headcounts.proof.is_none_or(|proof| now - proof.asked_at >= CHECK_PERIOD);
-        let is_due = self.peer_checks.recent.back().is_none_or(|check| now - check.asked_at >= CHECK_PERIOD);
-        if !is_due || !(std::mem::take(&mut self.peer_checks.is_wanted) || self.following.is_any()) {
+        let period = |at: Moment| at.0 / QUIET_CHECK_PERIOD.as_micros() as u64;
+        let is_due = self.peer_checks.recent.back().is_none_or(|check| match node.quiet.leader {
+            Some(_) => period(now) > period(check.asked_at),
+            None => now - check.asked_at >= CHECK_PERIOD,
+        });
+        let expects_polls = node.quiet.leader == Some(self.me) && now < self.peer_checks.expects_polls_until;
+        if !is_due
+            || !(std::mem::take(&mut self.peer_checks.is_wanted) || self.following.is_any() || expects_polls)
+        {
             return;
         }
         let (id, followed) = (self.peer_checks.last_id.wrapping_add(1) & !URGENT, self.renew_following(node));
         let answers = [(self.me, (self.standing, self.last_storable()))].into();
         self.peer_checks.last_id = id;
         self.peer_checks.recent.push_back(Check { id, asked_at: now, followed, answers });
-        for voter in self.membership.all_voters().filter(|voter| *voter != self.me) {
+        let enough = node.quiet.leader.and_then(|leader| self.nearest_majority(node, Some(leader)));
+        let all = || self.membership.all_voters().filter(|voter| *voter != self.me).collect();
+        for voter in enough.unwrap_or_else(all) {
             self.send_later(node, voter, Body::AskLast { id });
         }
     }
@@ -87,7 +106,9 @@ impl ShardCopy {
             return self.send(node, from, Body::LastAt { id, last });
         }
         self.send_later(node, from, Body::Last { id, index: last.index });
-        if !self.raft.commit_to_current_term() {
+        if !self.raft.commit_to_current_term()
+            || (node.quiet.leader.is_some() && last.index > self.committed())
+        {
             self.send_later(node, from, Body::LastAt { id, last });
         }
     }
@@ -105,13 +126,20 @@ impl ShardCopy {
     /// The latest moment by which, as the voters show, nothing past `applied` that `is_wanted` had been committed.
     ///
     /// Answers are weighed now, and not when they came: the entries up to `applied` may have changed incarnations or voters.
-    pub(super) fn vouched_by_peers(&self, applied: u64, is_wanted: impl Fn(&[u8]) -> bool) -> Option<Moment> {
+    pub(super) fn vouched_by_peers(
+        &self,
+        node: &Node,
+        applied: u64,
+        is_wanted: impl Fn(&[u8]) -> bool,
+    ) -> Option<Moment> {
         if !self.has_voters_of(applied) {
             return None;
         }
-        let unwanted = applied + 1..=self.last_unwanted(applied, is_wanted);
+        let unwanted = applied + 1..=self.last_unwanted(applied, &is_wanted);
         let is_no_news = |Position { index, term }| {
-            index <= applied || (unwanted.contains(&index) && self.term_at(index) == Some(term))
+            let may_pass = || index <= self.disk.scanned && self.may_pass(node, applied, index, &is_wanted);
+            index <= applied
+                || (self.term_at(index) == Some(term) && (unwanted.contains(&index) || may_pass()))
         };
         let holds_no_more = |check: &Check, voter| {
             check

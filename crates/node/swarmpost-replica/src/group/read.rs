@@ -16,6 +16,8 @@ use crate::{Freshness, Lead, READ_FRESHNESS, ReadIndex};
 const RENEWAL_AGE: Duration = Duration::from_secs(1);
 /// The voters' word takes longer to come, so the leader is asked only once that is this old.
 const PEER_CHECK_OVERDUE: Duration = Duration::from_millis(1250);
+/// A quiet swarm's voters are asked more rarely, and are all near enough for the leader's round to end in time.
+const QUIET_PEER_CHECK_OVERDUE: Duration = Duration::from_millis(1650);
 /// A request that has had no answer for this long is made again.
 const ASK_AGAIN: Duration = Duration::from_millis(750);
 /// A member whose readers have waited for this long says that it is unavailable.
@@ -124,20 +126,12 @@ impl ShardCopy {
         let last_asked_at = self.reads.open.back().map(|(_, asked_at)| *asked_at);
         let is_asking = last_asked_at.is_some_and(|asked_at| asked_at >= since && now - asked_at < ASK_AGAIN);
         let newest = self.reads.answers.back().filter(usable);
-        // It lapses with the leader, as the voters' slower word does.
-        let counted = (self.headcounts.proof.filter(|proof| usable(&proof) && !lacks_notice))
-            .map(|proof| ReadIndex { asked_at: proof.asked_at.min(self.peer_checks.led_at), ..proof })
-            .filter(|proof| is_fresh(proof, now));
-        let vouched = self
-            .vouched_by_peers(applied, &is_wanted)
-            .map(|asked_at| ReadIndex { asked_at, index: applied })
-            .filter(|answer| usable(&answer) && !lacks_notice)
-            .into_iter()
-            .chain(counted.filter(|proof| self.may_pass(node, applied, proof.index, &is_wanted)))
-            .max_by_key(|answer| answer.asked_at);
+        let counted = self.counted_since(now, since).filter(|_| !lacks_notice);
+        let vouched = if lacks_notice { None } else { self.voters_word(node, applied, since, is_wanted) };
+        let overdue = if node.quiet.leader.is_some() { QUIET_PEER_CHECK_OVERDUE } else { PEER_CHECK_OVERDUE };
         let renew_at = newest
             .map(|answer| answer.asked_at + RENEWAL_AGE)
-            .max(vouched.map(|answer| answer.asked_at + PEER_CHECK_OVERDUE));
+            .max(vouched.map(|answer| answer.asked_at + overdue));
         self.reads.should_renew |= !is_asking && renew_at.is_some_and(|at| now >= at);
         self.peer_checks.is_wanted = true;
         if vouched.is_some() || self.reads.answers.iter().filter(usable).any(|answer| answer.index <= applied)
@@ -167,6 +161,45 @@ impl ShardCopy {
         } else {
             Freshness::Checking
         }
+    }
+
+    /// Whether [`ShardCopy::freshness`] would be `Fresh` for a proof of any age that it accepts. It asks for none.
+    pub fn has_proof(
+        &mut self,
+        node: &Node,
+        applied: u64,
+        lacks_notice: bool,
+        is_wanted: impl Fn(&[u8]) -> bool,
+    ) -> bool {
+        self.peer_checks.note_poll(node.now);
+        self.is_current()
+            && self.membership.contains(self.me)
+            && (self.reads.answers.iter().any(|answer| is_fresh(answer, node.now) && answer.index <= applied)
+                || !lacks_notice && self.voters_word(node, applied, Moment::default(), is_wanted).is_some())
+    }
+
+    /// It lapses with the leader, as the voters' slower word does.
+    fn counted_since(&self, now: Moment, since: Moment) -> Option<ReadIndex> {
+        (self.headcounts.proof.filter(|proof| proof.asked_at >= since))
+            .map(|proof| ReadIndex { asked_at: proof.asked_at.min(self.peer_checks.led_at), ..proof })
+            .filter(|proof| is_fresh(proof, now))
+    }
+
+    /// The newest check or headcount which shows that nothing past `applied` is wanted.
+    fn voters_word(
+        &self,
+        node: &Node,
+        applied: u64,
+        since: Moment,
+        is_wanted: impl Fn(&[u8]) -> bool,
+    ) -> Option<ReadIndex> {
+        let counted = self.counted_since(node.now, since);
+        self.vouched_by_peers(node, applied, &is_wanted)
+            .map(|asked_at| ReadIndex { asked_at, index: applied })
+            .filter(|answer| answer.asked_at >= since && is_fresh(answer, node.now))
+            .into_iter()
+            .chain(counted.filter(|proof| self.may_pass(node, applied, proof.index, &is_wanted)))
+            .max_by_key(|answer| answer.asked_at)
     }
 
     /// Whether it lacks the leader's first entry or a committed one, and has no room. Its readers would wait in vain.

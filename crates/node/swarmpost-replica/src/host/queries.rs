@@ -108,6 +108,22 @@ impl Replicas {
         self.judge_freshness(now, group, applied, Moment::default(), lacks_notice, is_wanted)
     }
 
+    /// Whether [`Replicas::freshness_about`] has its proof in hand. None is asked for, but more such readers are expected.
+    pub fn has_proof_about(
+        &mut self,
+        now: Now,
+        group: GroupId,
+        applied: u64,
+        topic: Topics,
+        is_wanted: impl Fn(&[u8]) -> bool,
+    ) -> bool {
+        self.node.now = now.moment;
+        self.groups.get_mut(&group).filter(|copy| copy.end.is_none()).is_some_and(|copy| {
+            let lacks_notice = copy.may_lack_notice(&self.node, applied, topic, &is_wanted);
+            copy.has_proof(&self.node, applied, lacks_notice, is_wanted)
+        })
+    }
+
     /// Whether an owner that has applied up to `applied` may say "that is the end", by a proof that was asked for at or after
     /// `since`. It asks for one when that is due. `is_wanted` says whether an entry could change the reader's answer.
     pub fn freshness_since(

@@ -88,6 +88,7 @@ impl Replicas {
             Body::Canvass(Canvass { last, .. }) if self.has_left_after(id, history, last.index) => return,
             // An empty member need not remember its vote: it is counted as one of the bad disks.
             Body::Canvass(Canvass { trial, term, round, .. }) => Body::Ballot(Ballot {
+                last: Position::default(),
                 trial,
                 term,
                 round,

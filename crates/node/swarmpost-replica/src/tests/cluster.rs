@@ -781,7 +781,8 @@ impl Cluster {
         let others =
             self.machines.iter().filter(|(other, _)| **other != id && !self.cut.contains(&(id, **other)));
         for (other, life) in others.map(|(other, machine)| (*other, machine.life)).collect::<Vec<_>>() {
-            self.enqueue(self.one_way, other, life, Pending::Event(event(NodeId(id % TWIN))));
+            let detour = self.detours.get(&(id, other)).copied().unwrap_or_default();
+            self.enqueue(self.one_way + detour, other, life, Pending::Event(event(NodeId(id % TWIN))));
         }
     }
 

@@ -194,7 +194,10 @@ fn answers_that_were_long_on_their_way_vouch_for_nothing() {
     cluster.lose(|_, to, _| to == 5);
     cluster.save();
     subscribe(&mut cluster, 5, 10);
-    assert!(answers.borrow().len() >= 4);
+    // With its own word, they would make a majority.
+    assert!(
+        std::collections::BTreeSet::from_iter(answers.borrow().iter().map(|(from, ..)| *from)).len() >= 2
+    );
     answers.take().iter().for_each(|(from, to, note)| cluster.deliver_note(*from, *to, note));
     cluster.run(ms(1));
     assert_ne!(cluster.read(5, GROUP), Freshness::Fresh);

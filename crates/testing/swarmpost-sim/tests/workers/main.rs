@@ -10,6 +10,7 @@ mod many_losses;
 mod newest;
 mod outbox;
 mod photos;
+mod quiet_swarm;
 mod reaching;
 mod rough_links;
 mod site_fire;

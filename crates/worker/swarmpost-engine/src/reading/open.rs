@@ -23,6 +23,8 @@ pub(super) struct Open {
     pub resting_since: Option<Moment>,
     /// Whether it took the place of a subscription at rest, so that all it brings would have been pushed.
     pub is_live: bool,
+    /// When it is to be asked again of the shard's leader, once it has reached the end.
+    pub settles_at: Option<Moment>,
     /// The pages so far of a group's record that has come in place of mail.
     pub pages: Vec<RecordPage>,
     /// The shard's epochs by the device's map, until the member names others.
