@@ -33,7 +33,7 @@ use swarmpost_service::{
 };
 use swarmpost_wire::link::Notice;
 use swarmpost_wire::machine::Machine;
-use swarmpost_wire::peer::{Channel, PeerFrame};
+use swarmpost_wire::peer::{Channel, Forward, PeerFrame};
 use swarmpost_wire::report::{
     Control, Enrolment, Order, Progress, RoleReport, decode_call, disk_failure, encode_call,
 };
@@ -374,6 +374,16 @@ impl<R: Role> Agent<R> {
 }
 
 impl<R: Role> Service for Agent<R> {
+    fn foresee(&self, events: &[Event]) {
+        // A member opens the headers of reads only when their turn comes.
+        let is_relay = self.my_role == Some(NodeRole::Relay);
+        self.keyring.prepare(events.iter().filter_map(|event| match event {
+            Event::Peer(_, PeerFrame::Forward(_, Forward::OpenSend { header, .. })) => Some(header),
+            Event::Peer(_, PeerFrame::Forward(_, Forward::Open { header, .. })) if is_relay => Some(header),
+            _ => None,
+        }));
+    }
+
     fn handle(&mut self, now: Now, event: Event, out: &mut Vec<Action>) {
         self.progress.forget_wrong_times(now.wall);
         self.adopt_network(now, out);

@@ -24,6 +24,10 @@ pub fn join<S: Service + 'static>(
 }
 
 impl<S: Service> Service for Answering<S> {
+    fn foresee(&self, events: &[Event]) {
+        self.service.foresee(events);
+    }
+
     fn handle(&mut self, now: Now, event: Event, out: &mut Vec<Action>) {
         self.service.handle(now, event, out);
     }

@@ -24,6 +24,8 @@ pub use stalls::{STALL_MAX, Stopwatch, stall_limit};
 
 /// A whole node's logic.
 pub trait Service {
+    /// Shows events that are about to be taken, so that their onions can be opened together. It changes no answer.
+    fn foresee(&self, _events: &[Event]) {}
     /// Takes one event. Work that gains from batching waits for [`Service::flush`].
     fn handle(&mut self, now: Now, event: Event, out: &mut Vec<Action>);
     /// Runs timers that are due and ends a batch. Called at the start, after each run of events, and at the moment returned.

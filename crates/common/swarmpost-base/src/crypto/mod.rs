@@ -3,6 +3,8 @@
 #[cfg_attr(not(feature = "portable-crypto"), path = "aws_lc.rs")]
 #[cfg_attr(feature = "portable-crypto", path = "portable.rs")]
 mod backend;
+#[cfg(feature = "crypto-mb")]
+mod crypto_mb;
 mod repeatable;
 
 pub use backend::sha512;
