@@ -1,6 +1,6 @@
 //! Names for nodes, shards, mailboxes and messages.
 
-use std::fmt;
+use std::{cmp::Ordering, fmt};
 
 use serde::{Deserialize, Serialize};
 
@@ -65,8 +65,23 @@ impl fmt::Debug for MailboxId {
 }
 
 /// What makes a resend harmless. Random, or keyed so that it reveals nothing; unique within a mailbox.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct MessageId(pub [u8; 16]);
+
+/// The order of the bytes, without a call to `memcmp` at each step of a search.
+impl Ord for MessageId {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        u128::from_be_bytes(self.0).cmp(&u128::from_be_bytes(other.0))
+    }
+}
+
+impl PartialOrd for MessageId {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
 
 impl MessageId {
     /// Its last bytes, by which a reader can tell urgent mail before it has any of it.

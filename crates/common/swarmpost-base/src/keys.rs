@@ -1,6 +1,6 @@
 //! Ed25519 keys, for nodes, operators and mailboxes alike.
 
-use std::{fmt, sync::Arc};
+use std::{cmp::Ordering, fmt, sync::Arc};
 
 use curve25519_dalek::{EdwardsPoint, edwards::CompressedEdwardsY};
 use rand::{CryptoRng, RngExt};
@@ -56,8 +56,24 @@ impl fmt::Debug for SigningKey {
 }
 
 /// A public key as it was received. Its `Debug` shows nothing, because it may name a mailbox.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct PublicKey(pub [u8; 32]);
+
+/// The order of the bytes, without a call to `memcmp` at each step of a search.
+impl Ord for PublicKey {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        let halves = |key: &Self| [0, 1].map(|half| u128::from_be_bytes(key.0.as_chunks().0[half]));
+        halves(self).cmp(&halves(other))
+    }
+}
+
+impl PartialOrd for PublicKey {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
 
 impl PublicKey {
     /// The key's curve point. `None` if it is off the curve, or of small order, for which anyone can sign.

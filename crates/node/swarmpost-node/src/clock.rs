@@ -36,7 +36,7 @@ impl Clock {
     pub fn now(&self) -> Now {
         let wall_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
         Now {
-            moment: read(STEADY),
+            moment: moment(),
             running: match &self.stopwatch {
                 Some(stopwatch) => {
                     stopwatch.lock().unwrap_or_else(PoisonError::into_inner).read(read(RUNNING))
@@ -46,6 +46,11 @@ impl Clock {
             wall: WallTime(wall_ms.saturating_add_signed(self.wall_offset_ms.load(Ordering::Relaxed))),
         }
     }
+}
+
+/// [`Now::moment`] alone.
+pub fn moment() -> Moment {
+    read(STEADY)
 }
 
 fn read(clock: ClockId) -> Moment {

@@ -34,12 +34,11 @@ impl Pulse {
         Self { disk, run: rand::random(), beats: 0 }
     }
 
-    /// Checks that the file is as it was left and, if `sync`, fsyncs another beat. Blocks.
-    pub fn take(&mut self, sync: bool) -> Beat {
+    /// Checks that the file is as it was left and fsyncs another beat. Blocks.
+    pub fn take(&mut self) -> Beat {
         let outcome = self.is_in_place().and_then(|in_place| match in_place {
             false => Ok(Beat::Replaced),
-            true if sync => self.write().map(|()| Beat::Sound),
-            true => Ok(Beat::Sound),
+            true => self.write().map(|()| Beat::Sound),
         });
         outcome.unwrap_or_else(|error| match error.kind() {
             // A full disk keeps what it has, and the copies report it themselves.
@@ -82,13 +81,13 @@ mod tests {
     fn a_backup_put_back_or_a_deletion_is_noticed_and_damage_is_not_taken_for_one() {
         let disk = MemoryDisk::new().shared();
         let mut pulse = Pulse::new(disk.clone());
-        assert_eq!(pulse.take(true), Beat::Sound);
+        assert_eq!(pulse.take(), Beat::Sound);
         let backup = disk.read(FILE).unwrap().unwrap();
         disk.open(FILE).unwrap().write_at(b"rot", 3).unwrap();
-        assert_eq!([pulse.take(true), pulse.take(false)], [Beat::Sound, Beat::Sound]);
+        assert_eq!([pulse.take(), pulse.take()], [Beat::Sound, Beat::Sound]);
         disk.replace(FILE, &backup).unwrap();
-        assert_eq!(pulse.take(false), Beat::Replaced);
+        assert_eq!(pulse.take(), Beat::Replaced);
         disk.remove(FILE).unwrap();
-        assert_eq!(pulse.take(true), Beat::Replaced);
+        assert_eq!(pulse.take(), Beat::Replaced);
     }
 }

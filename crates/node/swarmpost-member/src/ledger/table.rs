@@ -3,7 +3,7 @@
 //! Anyone with the pass can write to made-up keys, so an empty mailbox is put to rest: only its counts are kept.
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
+use std::collections::HashMap;
 use std::ops::{Index, IndexMut};
 
 use swarmpost_base::MailboxId;
@@ -15,8 +15,10 @@ use crate::command::{LANES, Lanes};
 /// Each mailbox has a place for good, which names it in the index. Indexing by place is for those that are awake.
 #[derive(Default)]
 pub struct Table {
-    awake: BTreeMap<u32, Box<Mailbox>>,
-    places: BTreeMap<MailboxId, u32>,
+    /// By place.
+    awake: Vec<Option<Box<Mailbox>>>,
+    /// Of those that are awake. It is only looked up, so its order changes nothing.
+    places: HashMap<MailboxId, u32>,
     /// Sorted by key.
     resting: Vec<Resting>,
 }
@@ -34,11 +36,11 @@ impl Table {
     /// Gives them their places in order.
     pub fn of(mailboxes: Vec<Mailbox>) -> Self {
         let places = mailboxes.iter().map(|mailbox| mailbox.id).zip(0..).collect();
-        Self { awake: (0..).zip(mailboxes.into_iter().map(Box::new)).collect(), places, resting: Vec::new() }
+        Self { awake: mailboxes.into_iter().map(|it| Some(it.into())).collect(), places, resting: Vec::new() }
     }
 
     pub fn len(&self) -> usize {
-        self.awake.len() + self.resting.len()
+        self.awake.len()
     }
 
     /// A mailbox, and its place.
@@ -67,21 +69,23 @@ impl Table {
             None => (self.len() as u32, Mailbox::new(id)),
         };
         self.places.insert(id, place);
-        self.awake.insert(place, Box::new(mailbox));
+        self.awake.resize_with(self.len().max(place as usize + 1), || None);
+        self.awake[place as usize] = Some(mailbox.into());
         place
     }
 
     /// Puts to rest the empty mailboxes that the index has as they are.
     pub fn rest(&mut self, time: ShardTime) {
-        let spent = self.awake.iter().filter_map(|(&place, mailbox)| Resting::of(place, mailbox, time));
+        let spent = self.awake().filter_map(|(place, mailbox)| Resting::of(place, mailbox, time));
         let spent = Vec::from_iter(spent);
         if spent.is_empty() {
             return;
         }
         for Resting { id, place, .. } in &spent {
-            self.awake.remove(place);
+            self.awake[*place as usize] = None;
             self.places.remove(id);
         }
+        self.places.shrink_to_fit();
         self.resting.reserve_exact(spent.len());
         self.resting.extend(spent);
         self.resting.sort_by_key(|resting| resting.id);
@@ -89,11 +93,11 @@ impl Table {
 
     /// Those that are awake, in the order of their places.
     pub fn awake(&self) -> impl Iterator<Item = (u32, &Mailbox)> {
-        self.awake.iter().map(|(&place, mailbox)| (place, &**mailbox))
+        (0..).zip(&self.awake).filter_map(|(place, mailbox)| Some((place, mailbox.as_deref()?)))
     }
 
     pub fn awake_mut(&mut self) -> impl Iterator<Item = (u32, &mut Mailbox)> {
-        self.awake.iter_mut().map(|(&place, mailbox)| (place, &mut **mailbox))
+        (0..).zip(&mut self.awake).filter_map(|(place, mailbox)| Some((place, mailbox.as_deref_mut()?)))
     }
 
     pub fn all(&self) -> impl Iterator<Item = Cow<'_, Mailbox>> {
@@ -110,13 +114,13 @@ impl Index<u32> for Table {
     type Output = Mailbox;
 
     fn index(&self, place: u32) -> &Mailbox {
-        &self.awake[&place]
+        self.awake[place as usize].as_ref().expect("it has been woken")
     }
 }
 
 impl IndexMut<u32> for Table {
     fn index_mut(&mut self, place: u32) -> &mut Mailbox {
-        self.awake.get_mut(&place).expect("it has been woken")
+        self.awake[place as usize].as_mut().expect("it has been woken")
     }
 }
 
