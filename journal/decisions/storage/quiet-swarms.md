@@ -1,0 +1,64 @@
+# A quiet swarm: one leader, and its nearest followers
+
+## The problem
+
+Members were four fifths of the fleet's CPU, at ten sends and sixteen reads a second for each swarm. Each was woken about 170 times a second, and ran cold for about 100 µs each time.
+[Small remedies](members-cpu.md) had failed, because each left the member awake for another reason. The targets were half of the members' CPU at that rate, 0.6 of all nodes', and half of an idle member's.
+
+## The design
+
+| lever | what it is |
+|---|---|
+| one leader | The directory gives all of a quiet swarm's shards to one member. The next three need that |
+| trailing | Voters beyond the nearest majority get entries with the next pulse. A commit that is 40 ms late calls on them |
+| resting | Followers pulse each other every 2 s. Those with subscribers ask only the nearest majority, once a second |
+| routine polls | A poll that a timer starts goes to the leader, and takes the two-second proof that the leader keeps ready |
+| one waking for a timer | tokio's wheel wakes the thread at the start of a timer's 64 ms slot, and again at its end. The driver now has a `timerfd` |
+| files | A log keeps its last file open for 10 s, not 1 s. Files are checked every 1.5 s, not 1 s, and the disk's pulse is read every 2 s, not 0.5 s |
+
+No quorum changes. A trailing voter is a slow follower, and liveness decides only who is asked and who campaigns.
+One proof is wider: a voter's answer to the routine question may name an entry that is not applied here, if this log has it and nothing up to it is for the reader. That is the [headcount's](headcounts.md) argument.
+
+The tick stays at 250 ms. A prototype's 500 ms took a quarter from the slack before a peer seems dead.
+
+## Losing the leader
+
+In a prototype, a leader's pause took the worst send from 1.7 s to 3.6 s. The guess was that followers must first greet each other. **That was wrong.** With followers that rouse each other in time, one swarm still gave 3.35 s against 1.14.
+Every slow send ended 3.6 s after the pause began, which is when a middle drops a silent member's circuits. With one leader in a network of one swarm, *all* of a guard's onions are late.
+The guard takes that for a slow network, withholds its spares, and tells workers to wait. So networks of fewer than three swarms keep their leaders spread.
+
+| a pause of 4 s, on a LAN, one run each | sends over 0.2 s | the worst of them | p99 of all sends |
+|---|---|---|---|
+| one swarm, 40 sends a second for 75 s: spread; one leader | 21; 85 | 1.14; **3.35** | 0.04; 0.96 |
+| three swarms, 90 a second for 36 s: spread; one leader | 10; 68 | 1.21; 1.57, and the next 1.21 | 0.08; 0.46 |
+
+**What stays worse is the number of sends that one pause reaches.** The leader's pause delays six times as many, and a follower's almost none. So the mean over a random member is the same, and a fault that is aimed at the leader is worse.
+
+Trailing made elections slower, in two ways. The table has the worst gap of twelve shards that all had an entry just before the leader was killed, 40 to 120 ms apart, on the replicas' simulated network.
+
+| | killed | paused | paused with a follower |
+|---|---|---|---|
+| nobody trails or rests | 507 ms | 1,697 | 1,697 |
+| trailing and resting | 696 | 1,697 | 1,631 |
+| and a voter with a longer log does not wait out a trailing candidate's turn | 582 | 1,697 | 1,599 |
+| and a ballot names the voter's last entry, so the winner need not probe | **507** | 1,697 | 1,599 |
+
+A swarm with over 32 shards keeps its leaders spread too, since each election needs two fsyncs on every member. That number is a judgment.
+
+## Storms
+
+A worker's own mailbox was read at its shard's leader, so one leader would have had every catch-up. A catch-up now goes to the member that would lead the shard if the swarm were spread, and groups' to any member as before.
+A subscription stays where its catch-up was served, and after five minutes moves to the leader, which has mail half a round trip sooner. At first it moved after 30 s, which cost every short visit an onion.
+
+A group's routine poll goes to the leader only if the group has at most 1,024 members, and the leader does not also read the device's own mailbox.
+
+## What lost, or was not built
+
+| option | why |
+|---|---|
+| Followers that do not watch each other at all, as in the prototype | They would refuse sends for want of a quorum as soon as the leader was lost. By reasoning |
+| Every read at the leader, as in the prototype | A storm would land on one member |
+| The leader vouches for its followers' subscribers | It would save about 14 frames a second in a swarm, by arithmetic, and needs a new argument for its safety |
+| A file check every 4 s | A test wants a deleted log noticed within 2 s |
+| Trailing voters that acknowledge with their next pulse | By arithmetic 2% of the wakings, and a late commit would then wait for that pulse |
+| A new network that starts with one leader for each swarm | It knows nothing yet of its load. It gathers them after 20 s |
