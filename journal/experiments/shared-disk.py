@@ -1,7 +1,7 @@
 """Runs scenarios/shared-disk.toml, and prints the waits of calm sends and of sends during refills, and the rates of refills and scrubs.
 
 Usage: shared-disk.py LAB SCENARIO FOLDER [--fast] [--backlog N]. With --fast it refills one member of one swarm, on the machine's own disk.
-Each run draws a new seed, unless SEED is set.
+Each run draws a new seed, unless SEED is set. With --unchecked it ends the lab 30 s after the load, and so before its checks.
 """
 
 import json
@@ -17,7 +17,7 @@ import urllib.request
 from pathlib import Path
 
 LAB, SCENARIO, ROOT = map(Path, sys.argv[1:4])
-PORT = 19000
+PORT = int(os.environ.get("PORT", 19000))
 text = SCENARIO.read_text()
 if "--fast" in sys.argv:
     text = re.sub(r"(host_disk|every|until) = .*\n", "", text)
@@ -63,7 +63,7 @@ def measure_scrubs():
     scrubs.extend(sorted((new - old) / (end - start) / 1e3 for (start, old), (end, new) in zip(before, after)))
 
 
-scrubs, sizes, filling, refills = [], {}, {}, []
+scrubs, sizes, filling, refills, marks, steady = [], {}, {}, [], {}, []
 if "--fast" not in sys.argv:
     threading.Thread(target=measure_scrubs, daemon=True).start()
 while (now := time.time()) < ended:
@@ -73,13 +73,21 @@ while (now := time.time()) < ended:
             filling[node] = (now, sizes[node])
         elif node in filling and size >= 0.97 * filling[node][1]:  # A copy has fewer records of state.
             refills.append((filling.pop(node)[0], now, size))
+        if node in filling and size >= 0.2 * filling[node][1]:
+            marks.setdefault(node, (now, size))
+        elif node in marks:
+            start, held = marks.pop(node)
+            steady.append((size - held) / (now - start))
         sizes[node] = size
     time.sleep(0.05)
 refills += [(start, ended, sizes[node]) for node, (start, _) in filling.items()]
+if "--unchecked" in sys.argv:
+    reader.join(30)
+    lab.terminate()
 reader.join()
 if lab.wait():
     print(rest[0][-900:])
-lines = [json.loads(line) for line in (ROOT / "run/history.jsonl").open() if '"send"' in line or '"run"' in line]
+lines = [json.loads(line) for line in (ROOT / "run/history.jsonl").open() if line.endswith("\n") and ('"send"' in line or '"run"' in line)]
 origin = next(line for line in lines if line["op"] == "run")["measure_from"]
 sends = [line for line in lines if line["op"] == "send" and not line.get("backlog") and line["bytes"] <= 1000]
 waits = [(began + one["due"] - origin, one["end"] - one["due"] if one["result"] == "acked" else float("inf")) for one in sends]
@@ -90,7 +98,8 @@ for name, is_in in spells.items():
     chosen = sorted(wait for at, wait in waits if is_in(at)) or [0]
     print(f"{name}: n={len(chosen)} p50={chosen[len(chosen) // 2]:.3f} p99={chosen[len(chosen) * 99 // 100]:.3f} max={chosen[-1]:.3f}")
 print("refills, MB at MB/s:", *(f"{size / 1e6:.0f}@{size / 1e6 / (end - start):.1f}" for start, end, size in refills), f"({len(filling)} unfinished)")
+print("after their first fifth, MB/s:", *(f"{rate / 1e6:.1f}" for rate in steady))
 if scrubs:
     print(f"scrubs, kB/s: least {scrubs[0]:.0f}, median {scrubs[len(scrubs) // 2]:.0f}")
 shutil.rmtree(ROOT)
-sys.exit(lab.returncode)
+sys.exit(0 if "--unchecked" in sys.argv else lab.returncode)

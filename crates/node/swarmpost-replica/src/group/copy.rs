@@ -14,6 +14,7 @@ use swarmpost_wire::peer::Channel;
 
 use super::ShardCopy;
 use super::library::APPEND_BYTES_MAX;
+use crate::Lead;
 use crate::node::Node;
 use crate::rule::Standing;
 use crate::wire::{Append, Body, Position, SnapshotPart};
@@ -116,6 +117,11 @@ impl ShardCopy {
 
     pub fn is_copying(&self) -> bool {
         self.copies().next().is_some()
+    }
+
+    /// Whether the group saves no mail, which a copy may be the cause of. A leader that lacks one takes no proposals.
+    pub fn is_at_a_standstill(&self, node: &Node) -> bool {
+        node.now - self.advanced_at >= STANDSTILL || !matches!(self.lead(node, node.now), Lead::Here { .. })
     }
 
     pub fn count_in_flight(&self, allowance: &mut Allowance) {
@@ -232,14 +238,15 @@ impl ShardCopy {
 
     /// Sends as much of each copy as the pace and the windows allow. It says whether the pace held anything back.
     pub fn pump_copies(&mut self, node: &mut Node, allowance: &mut Allowance) -> bool {
-        let mut is_held_back = false;
+        let (mut is_held_back, is_at_a_standstill) = (false, self.is_at_a_standstill(node));
         for id in self.copies().map(|(id, _)| id).collect::<Vec<_>>() {
             // Even for a silent member, whose frames would otherwise fill the window that other groups share.
             self.reorient_copy(node, id);
             let Some(standing) = self.answering(node, node.now, id) else { continue };
             // A voter that was only away is needed for the quorum, and has missed little.
             let is_paced = !self.membership.votes(id) || matches!(standing, Standing::Refilling(_));
-            let is_awaited = !is_paced && node.now - self.advanced_at >= STANDSTILL;
+            // A new history takes no mail until it has new members.
+            let is_awaited = is_at_a_standstill && (!is_paced || !self.has_enough_voters(node));
             let credit = node.peers.copy_credit_of(node.now, id).clamp(1, WINDOW_BYTES);
             while let Some(&mut Copying { unpaced_bytes, owed_bytes, .. }) = self.copy_mut(id) {
                 let (is_free, is_urgent) = (unpaced_bytes > 0, is_awaited || owed_bytes >= APPEND_BYTES_MAX);

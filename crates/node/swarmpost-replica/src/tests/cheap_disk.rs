@@ -18,6 +18,7 @@ pub struct Meter(Arc<Mutex<Bill>>);
 #[derive(Default)]
 struct Bill {
     is_on: bool,
+    sync_delay: Duration,
     costs: Vec<Duration>,
     unsynced: BTreeMap<String, usize>,
 }
@@ -38,6 +39,11 @@ impl Meter {
         self.bill().is_on = true;
     }
 
+    /// Makes every sync take this much longer.
+    pub fn delay_syncs(&self, delay: Duration) {
+        self.bill().sync_delay = delay;
+    }
+
     pub fn is_on(&self) -> bool {
         self.bill().is_on
     }
@@ -51,12 +57,17 @@ impl Meter {
         self.0.lock().unwrap()
     }
 
-    fn charge(&self, operations: u32, bytes: usize) {
+    fn charge_sync(&self, bytes: usize) {
+        let delay = self.bill().sync_delay;
+        self.charge(OPERATION + delay, bytes);
+    }
+
+    fn charge(&self, fixed: Duration, bytes: usize) {
         let pieces = (0..bytes).step_by(OPERATION_BYTES_MAX).map(|at| OPERATION_BYTES_MAX.min(bytes - at));
         let moving =
             pieces.map(|bytes| OPERATION.max(Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND)));
         if self.is_on() {
-            self.bill().costs.push(OPERATION * operations + moving.sum());
+            self.bill().costs.push(fixed + moving.sum());
         }
     }
 }
@@ -93,11 +104,11 @@ impl Disk for Metered<dyn Disk> {
     }
 
     fn remove(&self, path: &str) -> io::Result<()> {
-        self.inner.remove(path).map(|()| self.meter.charge(1, 0))
+        self.inner.remove(path).map(|()| self.meter.charge(OPERATION, 0))
     }
 
     fn sync_folder(&self, folder: &str) -> io::Result<()> {
-        self.meter.charge(1, 0);
+        self.meter.charge_sync(0);
         self.inner.sync_folder(folder)
     }
 
@@ -108,7 +119,7 @@ impl Disk for Metered<dyn Disk> {
 
 impl File for Metered<dyn File> {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        self.meter.charge(0, buffer.len());
+        self.meter.charge(Duration::ZERO, buffer.len());
         self.inner.read_at(buffer, offset)
     }
 
@@ -129,7 +140,7 @@ impl File for Metered<dyn File> {
 
     fn sync(&self) -> io::Result<()> {
         let unsynced = self.meter.bill().unsynced.remove(&self.path);
-        self.meter.charge(1, unsynced.unwrap_or(0));
+        self.meter.charge_sync(unsynced.unwrap_or(0));
         self.inner.sync()
     }
 }

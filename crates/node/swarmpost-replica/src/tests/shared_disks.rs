@@ -128,6 +128,12 @@ fn five_refills_on_one_disk_yield_to_each_other() {
 }
 
 #[test]
+fn nine_long_refills_do_not_take_each_other_for_a_slow_disk() {
+    let (share, _, wait) = refill(9, 10);
+    assert!(wait < CROWDED_WAIT_MAX && share >= 0.4, "{wait:?}, at {share}");
+}
+
+#[test]
 fn ten_members_that_send_copies_leave_their_disk_to_mail() {
     let mut cluster = host(|id| if HOST.contains(&id) { 6 } else { 0 });
     let calm = send_for(&mut cluster, secs(3));
@@ -178,6 +184,63 @@ fn a_copy_catches_up_with_a_busy_group_though_every_fsync_is_late() {
         cluster.propose_at(1, GROUP, 30_000).unwrap();
         cluster.run(ms(50));
     }
+}
+
+#[test]
+fn a_disk_whose_every_fsync_is_slow_still_gives_a_refill_a_quarter_of_its_rate() {
+    let mut cluster = Cluster::new(5, 6);
+    cluster.kill([6]);
+    cluster.segment_bytes = swarmpost_log::Config::default().segment_bytes;
+    cluster.start([6]);
+    fill(&mut cluster, GROUP, 130);
+    cluster.run(secs(2));
+    cluster.machine(6).meter.turn_on();
+    cluster.machine(6).meter.delay_syncs(ms(200));
+    cluster.plan(GROUP, 1..=6, Some(1));
+    cluster.run(secs(35));
+    let held = |cluster: &Cluster| cluster.machines[&6].data.used_bytes() as f64;
+    let before = held(&cluster);
+    cluster.run(secs(15));
+    let rate = (held(&cluster) - before) / 15.0;
+    println!("{before} B in 35 s, and then {rate} B/s");
+    assert!(rate >= BYTES_PER_SECOND / 4.0, "{rate} B/s");
+}
+
+#[test]
+fn a_voter_is_not_held_to_the_pace_while_its_leader_takes_no_mail_without_it() {
+    let mut cluster = Cluster::new(5, 5);
+    cluster.isolate(&[5]);
+    cluster.run(secs(3));
+    fill(&mut cluster, GROUP, 8);
+    cluster.run(secs(2));
+    cluster.machine(5).sync_time = ms(200);
+    cluster.heal();
+    cluster.run(secs(2));
+    cluster.kill([3, 4]);
+    // Once the leader knows, it takes no proposal, so none is left waiting to show the need.
+    cluster.until("the leader to notice", secs(1), |cluster| cluster.leader(GROUP).is_none());
+    let began = cluster.now;
+    cluster.save();
+    assert!(cluster.now - began < secs(3), "{:?}", cluster.now - began);
+}
+
+#[test]
+fn a_copy_that_mail_is_waiting_for_goes_before_those_of_other_groups() {
+    let (mut cluster, awaited) = (Cluster::new(5, 5), ShardId(1));
+    cluster.found(awaited, 1..=5);
+    cluster.plan(awaited, 1..=5, Some(1));
+    cluster.run(secs(2));
+    cluster.isolate(&[5]);
+    cluster.run(secs(3));
+    fill(&mut cluster, GROUP, 40);
+    fill(&mut cluster, awaited, 1);
+    cluster.run(secs(2));
+    cluster.one_way = ms(100);
+    cluster.heal();
+    cluster.lose(move |from, _, note| matches!(from, 3 | 4) && note.group == awaited);
+    cluster.run(secs(1));
+    cluster.save_many(awaited, 1, 0);
+    assert!(!cluster.has_everything(5, GROUP), "the send waited for the other group's copy");
 }
 
 #[test]

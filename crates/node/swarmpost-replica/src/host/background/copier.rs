@@ -54,7 +54,9 @@ impl Copier {
         self.jobs.iter_mut().any(|own| own.take_if(|own| *own == job).is_some())
     }
 
-    /// Sends what may be sent, lowest group first so that groups finish one by one. Returns when the pace allows more.
+    /// Sends what may be sent, and returns when the pace allows more.
+    ///
+    /// Groups that save no mail come first, and then the lowest, so that groups finish one by one.
     pub fn pump(
         &mut self,
         node: &mut Node,
@@ -78,7 +80,9 @@ impl Copier {
             self.jobs.map(|job| if job.is_none() { Turn::Offered } else { Turn::Withheld });
         self.allowance.is_resting = node.now < self.rests_until;
         let mut is_held_back = false;
-        for id in &self.groups {
+        let mut in_turn = Vec::from_iter(&self.groups);
+        in_turn.sort_by_cached_key(|id| !groups[id].is_at_a_standstill(node));
+        for id in in_turn {
             is_held_back |=
                 groups.get_mut(id).is_some_and(|group| group.pump_copies(node, &mut self.allowance));
         }
