@@ -9,18 +9,19 @@ use crate::layer::HeaderName;
 
 const VERSION: [u8; 8] = *b"replay\0\x01";
 const FIRST_FILTER_ONIONS: u64 = 8192;
+/// A key is replaced at this many, and then gets only the onions of old maps. So further filters are small.
+pub const DOUBLING_ONIONS_MAX: u64 = 1 << 22;
 /// A false alarm costs a worker one retry.
 const FALSE_ALARM_RATE: f64 = 1e-5;
 const READ_BYTES: u64 = 256 * 1024;
 /// A start refills the filters with at most this many tags. Each costs a quarter of a microsecond.
 const TAGS_PER_SNAPSHOT: u64 = if cfg!(test) { 10_000 } else { 1 << 20 };
-const SNAPSHOT_VERSION: u64 = 1;
+const SNAPSHOT_VERSION: u64 = 2;
 /// Holds room for the tags of refused onions, so that a node can still say that its disk is full.
 const RESERVE_PATH: &str = "reserve";
 const RESERVE_BYTES: usize = 128 * 1024;
 
-/// A chain of Bloom filters, each as large as all before it, a file of tags to refill them from, and a snapshot that
-/// spares most of the refilling.
+/// A growing chain of Bloom filters, a file of tags to refill them from, and a snapshot that spares most of the refilling.
 ///
 /// A power cut may forget the tags since the file was last synced. Reply keys are salted for that case.
 pub struct ReplayRecord {
@@ -182,7 +183,8 @@ impl ReplayRecord {
 
     /// An empty filter, which is counted in the capacity at once.
     fn next_filter(&mut self) -> BloomFilter {
-        let onions = self.capacity.max(FIRST_FILTER_ONIONS);
+        let is_doubling = self.capacity < DOUBLING_ONIONS_MAX;
+        let onions = if is_doubling { self.capacity.max(FIRST_FILTER_ONIONS) } else { self.capacity / 8 };
         self.capacity += onions;
         BloomFilter::with_false_pos(FALSE_ALARM_RATE).expected_items(onions as usize)
     }
@@ -224,6 +226,16 @@ mod tests {
 
     fn name(number: u64) -> HeaderName {
         *blake3::hash(&number.to_le_bytes()).as_bytes().first_chunk().unwrap()
+    }
+
+    #[test]
+    fn the_onions_of_old_maps_do_not_double_a_worn_keys_memory() {
+        let mut record = ReplayRecord::create(MemoryDisk::new().shared(), "tags".into()).unwrap();
+        let (onions, mut bytes) = (DOUBLING_ONIONS_MAX * 11 / 10, 0);
+        while record.capacity < onions {
+            bytes += size_of_val(record.next_filter().as_slice()) as u64;
+        }
+        assert!(bytes * 10 < onions * 32, "{bytes}");
     }
 
     #[test]
