@@ -14,6 +14,8 @@ pub const DISK_STALL: Duration = Duration::from_secs(5);
 pub struct Machine {
     /// Why the data folder cannot be trusted with a write just now. Being full is no failure.
     pub disk_failure: Option<String>,
+    /// The number of the data folder's file system. Nodes on one host with the same number share its space.
+    pub device: Option<u64>,
     /// Whether peers turn this process away, because they keep another with its key.
     pub displaced: bool,
     /// Processes that this node has lately turned away.

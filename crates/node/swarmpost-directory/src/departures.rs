@@ -7,6 +7,7 @@ use swarmpost_base::limits::{RELAY_HOSTS_MIN, SWARM_MEMBERS_MIN};
 use swarmpost_map::{DIRECTORY_NODES_MIN, Departure, Duty, NodeRole, NodeState, Roster, Signers};
 
 use crate::admin::NOT_WORKING_YET;
+use crate::disks::Disks;
 use crate::founding::DUTY_HOSTS_MIN;
 use crate::status::some;
 use crate::{fleet::Fleet, moves, planner, reach, state::Draft};
@@ -58,13 +59,17 @@ impl Draft {
     fn check_room(&self, fleet: &Fleet) -> Result<(), String> {
         let weights = self.weights(fleet);
         let layout = planner::plan(&self.ledger.layout, &self.candidates(fleet), &weights);
-        let mut incoming = BTreeMap::<NodeId, u64>::new();
+        let disks = Disks::of(&self.roster, fleet);
+        let (mut incoming, mut by_disk) = (BTreeMap::<NodeId, u64>::new(), BTreeMap::<NodeId, u64>::new());
         for ((plan, swarm), weight) in self.roster.shards.iter().zip(&layout.shards).zip(&weights) {
             for &member in layout.swarms[swarm].iter().filter(|member| !plan.holders.contains(member)) {
                 *incoming.entry(member).or_default() += weight.bytes;
+                *by_disk.entry(disks.name(member)).or_default() += weight.bytes;
             }
         }
-        incoming.retain(|&node, bytes| fleet.is_up(node) && !moves::has_room(fleet, node, *bytes));
+        incoming.retain(|&node, _| {
+            fleet.is_up(node) && !moves::has_room(fleet, node, by_disk[&disks.name(node)])
+        });
         match incoming.values().max() {
             None => Ok(()),
             Some(bytes) => Err(format!(

@@ -9,6 +9,7 @@ mod changes;
 mod comparison;
 mod decisions;
 mod departures;
+mod disks;
 mod epochs;
 mod expiry;
 mod fleet;

@@ -103,6 +103,8 @@ pub struct NodeStatus {
     pub free_bytes: Option<u64>,
     /// The size of its copies.
     pub stored_bytes: u64,
+    /// The size of all nodes' copies on its disk.
+    pub disk_stored_bytes: u64,
     /// Shards whose last confirmed configuration includes it.
     pub shards_held: u32,
 }

@@ -10,6 +10,7 @@ use swarmpost_map::{
 };
 use swarmpost_wire::report::report_interval;
 
+use crate::disks::{Disks, Use};
 use crate::fleet::Fleet;
 use crate::founding::{self, DUTY_HOSTS_MIN};
 use crate::moves::Pace;
@@ -184,10 +185,11 @@ impl Draft {
         let placed: BTreeSet<_> = self.ledger.layout.swarms.values().flatten().collect();
         let staying =
             self.roster.with_role(NodeRole::Storage).filter(|(_, record)| record.state == NodeState::Active);
+        let disks = Disks::of(&self.roster, fleet);
         let all = staying.map(|(node, &NodeRecord { host, .. })| {
-            let disk_bytes = fleet.report(node).map_or(0, |report| {
-                report.shards.iter().fold(report.free_bytes, |sum, copy| sum.saturating_add(copy.bytes))
-            });
+            let Use { nodes, stored_bytes } = disks.use_of(node);
+            let disk_bytes =
+                fleet.report(node).map_or(0, |report| report.free_bytes.saturating_add(stored_bytes) / nodes);
             (
                 node,
                 Candidate { host, site: self.roster.site_of_host(host), disk_bytes, up: fleet.is_up(node) },

@@ -7,6 +7,7 @@ use swarmpost_base::{NodeId, ShardId};
 use swarmpost_map::{Network, NodeState};
 use swarmpost_wire::report::{CopyHealth, Wait};
 
+use crate::disks::Disks;
 use crate::fleet::Fleet;
 use crate::outlook::Prospects;
 use crate::state::Ledger;
@@ -126,7 +127,7 @@ fn node_statuses(network: &Network, ledger: &Ledger, fleet: &Fleet) -> Vec<NodeS
     let swarms: BTreeMap<_, _> = (ledger.layout.swarms.iter())
         .flat_map(|(&swarm, members)| members.iter().map(move |&member| (member, swarm)))
         .collect();
-    let mut held = BTreeMap::<NodeId, u32>::new();
+    let (disks, mut held) = (Disks::of(&network.roster, fleet), BTreeMap::<NodeId, u32>::new());
     for &holder in network.roster.shards.iter().flat_map(|plan| &plan.holders) {
         *held.entry(holder).or_default() += 1;
     }
@@ -165,6 +166,7 @@ fn node_statuses(network: &Network, ledger: &Ledger, fleet: &Fleet) -> Vec<NodeS
             clock_error_ms: last.map_or(0, |last| last.clock_offset_ms.saturating_sub(median_offset_ms)),
             free_bytes: last.map(|last| last.report.free_bytes),
             stored_bytes: last.iter().flat_map(|last| &last.report.shards).map(|copy| copy.bytes).sum(),
+            disk_stored_bytes: disks.use_of(node).stored_bytes,
             shards_held: held.get(&node).copied().unwrap_or(0),
         }
     });

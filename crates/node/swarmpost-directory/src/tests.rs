@@ -10,6 +10,7 @@ use swarmpost_base::{Moment, NodeId, Now, PublicKey, ShardId, SigningKey, WallTi
 use swarmpost_facts::{Decision, Setting};
 use swarmpost_map::testing::{node_key, node_record, onion_key};
 use swarmpost_map::{Genesis, NodeCard, NodeRole, NodeState, OnionKey, PassRecord, ShardPlan};
+use swarmpost_wire::machine::Machine;
 use swarmpost_wire::report::{CopyHealth, HANDING_OVER, NodeReport, ShardReport, UNREACHED};
 use swarmpost_wire::testimony::{SIGNATURE, Silence, Testimony};
 
@@ -17,6 +18,7 @@ use crate::admin::{Request, Response};
 use crate::{fleet::Fleet, state::State, steward::Steward, survey};
 
 mod departures;
+mod disks;
 mod leaders;
 mod losses;
 mod outlook;
@@ -39,6 +41,8 @@ struct Bench {
     /// Each shard's true configuration.
     configs: Vec<ShardReport>,
     free_bytes: u64,
+    /// If this is set, the nodes of a host share one disk of this size.
+    host_disk_bytes: Option<u64>,
 }
 
 fn card(number: u32, role: NodeRole) -> NodeCard {
@@ -54,6 +58,10 @@ impl Bench {
             _ => NodeRole::Storage,
         };
         let cards = (1..FIRST_STORAGE + storage).map(|number| card(number, role(number))).collect();
+        Self::with_cards(cards, shards)
+    }
+
+    fn with_cards(cards: Vec<NodeCard>, shards: u32) -> Self {
         let genesis = Genesis::new(&SigningKey::from_seed([1; 32]), [0; 32], shards, cards).unwrap();
         let state = State::genesis(&genesis);
         let fleet = Fleet::new(Moment(0), &state.network.roster, shards);
@@ -68,6 +76,7 @@ impl Bench {
             handing_over,
             configs,
             free_bytes: 1 << 40,
+            host_disk_bytes: None,
         };
         bench.run(1);
         let found = |(shard, plan): (u32, &ShardPlan)| ShardReport {
@@ -105,11 +114,11 @@ impl Bench {
             ShardReport { leads_in_term: leads.then_some(1), ..config.clone() }
         };
         let report = NodeReport {
-            machine: Default::default(),
+            machine: Machine { device: self.host_disk_bytes.map(|_| 1), ..Machine::default() },
             version: self.state.network.version,
             release: String::new(),
             wall: WallTime(0),
-            free_bytes: self.free_bytes,
+            free_bytes: self.host_disk_bytes.map_or(self.free_bytes, |all| all - self.bytes_on_host_of(node)),
             onion_key: Some(OnionKey { serial: 0, key: onion_key(NodeId(0)).public() }),
             ready: true,
             shards: self.configs.iter().filter(|config| config.voters.contains(&node)).map(copy).collect(),

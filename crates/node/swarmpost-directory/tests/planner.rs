@@ -12,12 +12,20 @@ struct Fleet {
     admitted: u32,
     weights: Vec<Weight>,
     layout: Layout,
+    /// Whether shards differ so much that swarms need unequal counts of them.
+    is_skewed: bool,
 }
 
 impl Fleet {
     fn new(nodes: u32, hosts: u32, shards: usize) -> Self {
         let weights = vec![Weight { bytes: 1000, ..Weight::default() }; shards];
-        let mut fleet = Self { nodes: BTreeMap::new(), admitted: 0, weights, layout: Layout::default() };
+        let mut fleet = Self {
+            nodes: BTreeMap::new(),
+            admitted: 0,
+            weights,
+            layout: Layout::default(),
+            is_skewed: false,
+        };
         (0..nodes).for_each(|node| fleet.join(node % hosts));
         fleet.replan();
         fleet
@@ -43,7 +51,9 @@ impl Fleet {
         assert_eq!(new.shards.len(), self.weights.len());
         let old = std::mem::replace(&mut self.layout, new);
         let mean = self.weights.len() as f64 / self.layout.swarms.len() as f64;
-        assert!(*self.counts().values().max().unwrap() as f64 <= (mean * 1.25).max(mean.ceil()));
+        assert!(
+            self.is_skewed || *self.counts().values().max().unwrap() as f64 <= (mean * 1.25).max(mean.ceil())
+        );
         let holders = old.shards.iter().map(|swarm| &old.swarms[swarm]);
         let targets = self.layout.shards.iter().map(|swarm| &self.layout.swarms[swarm]);
         holders.zip(targets).map(|(old, new)| new.iter().filter(|node| !old.contains(node)).count()).sum()
@@ -53,6 +63,37 @@ impl Fleet {
         let mut counts = BTreeMap::new();
         self.layout.shards.iter().for_each(|&swarm| *counts.entry(swarm).or_default() += 1);
         counts
+    }
+
+    /// Fills the shards with `share` of 14 days of `scenarios/fleet.toml`, with at most `mailbox_bytes_max` in a mailbox.
+    fn fill_skewed(&mut self, seed: u64, share: f64, mailbox_bytes_max: f64) {
+        let (mut random, ranks) =
+            (Random::seed_from_u64(seed), (1..=60_000).map(|rank| f64::from(rank).powf(-0.6)));
+        let scale = share * 8e12 / ranks.clone().sum::<f64>();
+        self.weights.fill(Weight::default());
+        for weight in ranks {
+            let shard = random.random_range(0..self.weights.len());
+            self.weights[shard].bytes += (weight * scale).min(mailbox_bytes_max) as u64;
+        }
+        self.is_skewed = true;
+    }
+
+    /// Plans until nothing changes, and returns the copies that took.
+    fn settle(&mut self) -> usize {
+        let copies = Vec::from_iter((0..500).map(|_| self.replan()).take_while(|copies| *copies > 0));
+        assert!(copies.len() < 500, "it never comes to rest");
+        copies.into_iter().sum()
+    }
+
+    fn fullest_over_mean(&self) -> f64 {
+        let mut bytes = BTreeMap::<_, u64>::new();
+        self.layout
+            .shards
+            .iter()
+            .zip(&self.weights)
+            .for_each(|(swarm, it)| *bytes.entry(swarm).or_default() += it.bytes);
+        *bytes.values().max().unwrap() as f64 * self.layout.swarms.len() as f64
+            / bytes.values().sum::<u64>() as f64
     }
 
     fn sizes(&self) -> Vec<usize> {
@@ -133,6 +174,27 @@ fn a_swarm_with_far_more_bytes_gives_some_away_and_then_rests() {
         weight.bytes = if *swarm == SwarmId(1) { 3_000_000_000 } else { 2_000_000_000 };
     }
     assert_eq!([fleet.replan(), fleet.replan(), fleet.counts()[&SwarmId(1)]], [6, 0, 11]);
+}
+
+#[test]
+fn on_the_fleets_skew_no_swarm_has_a_quarter_more_than_the_mean() {
+    for (seed, shards) in (0..6).zip([960, 960, 3600].into_iter().cycle()) {
+        let (mut fleet, mut copies) = (Fleet::new(1800, 180, shards), 0);
+        for day in 1..=14 {
+            // Twice the usual quota, and short messages.
+            fleet.fill_skewed(seed, f64::from(day) / 14.0, 10e9);
+            copies += fleet.settle();
+        }
+        let full = fleet.fullest_over_mean();
+        (0..180).for_each(|node| fleet.join(200 + node % 18));
+        let growth = fleet.settle();
+        let grown = fleet.fullest_over_mean();
+        println!(
+            "{shards} shards: {full:.3} after {copies} copies, and {grown:.3} after {growth} for a tenth more nodes"
+        );
+        assert!(full <= 1.25 && grown <= 1.25 && fleet.counts().len() == 330);
+        assert!(copies < 6 * shards / 8 && growth < 6 * shards / 4);
+    }
 }
 
 #[test]

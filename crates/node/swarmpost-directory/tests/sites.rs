@@ -258,3 +258,22 @@ fn twenty_thousand_nodes_lose_a_site() {
         }
     }
 }
+
+#[test]
+fn a_burnt_site_of_the_full_fleet_leaves_no_swarm_too_large_for_the_advised_disks() {
+    const GB: u64 = 1_000_000_000;
+    for (sites, disk_gb) in [(3, 51), (4, 45), (5, 42), (6, 42), (9, 42)] {
+        let mut fleet = Fleet::new(true, (0..180).map(|host| host % sites), 10);
+        fleet.nodes.values_mut().for_each(|node| node.disk_bytes = disk_gb * GB);
+        let shard_bytes = 8000 * GB / fleet.weights.len() as u64;
+        fleet.weights.fill(Weight { bytes: shard_bytes, ..Weight::default() });
+        fleet.nodes.retain(|_, node| node.site != Some(SiteId(0)));
+        fleet.copies = 0;
+        assert!((0..200).any(|_| fleet.step() == 0));
+        let mut held = BTreeMap::<_, u64>::new();
+        fleet.layout.shards.iter().for_each(|swarm| *held.entry(swarm).or_default() += shard_bytes);
+        let (fullest, copied) = (held.values().max().unwrap() / GB, fleet.copies as u64 * shard_bytes / GB);
+        println!("{sites} sites: {} swarms, {fullest} GB at most, {copied} GB copied", held.len());
+        assert!(fullest * 5 / 4 <= disk_gb);
+    }
+}

@@ -17,7 +17,7 @@ const WAITING_SWARMS_SHOWN_MAX: usize = 5;
 const EXPLAINED_MAX: usize = 2;
 const CLOCK_ERROR_MAX: Duration = Duration::from_secs(60);
 const FREE_BYTES_MIN: u64 = 1_000_000_000;
-/// A node needs room for a quarter more than it holds, which is as uneven as the planner lets swarms get.
+/// A disk needs room for a quarter more than it holds, which is as uneven as the planner lets swarms get.
 const HEADROOM_DIVISOR: u64 = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -344,7 +344,7 @@ impl Findings {
         let name = |node: &NodeStatus, wanted: bool| wanted.then(|| node.node.to_string());
         let lost = |node: &NodeStatus| node.state == NodeState::Lost;
         list(Degraded, "disk", "short of disk", &|node| {
-            let least = (node.stored_bytes / HEADROOM_DIVISOR).max(FREE_BYTES_MIN);
+            let least = (node.disk_stored_bytes / HEADROOM_DIVISOR).max(FREE_BYTES_MIN);
             let free = node.free_bytes.filter(|&free| node.up && free < least)?;
             Some(format!("{} ({} free)", node.node, words::bytes(free)))
         });
@@ -417,6 +417,7 @@ mod tests {
             clock_error_ms: 40,
             free_bytes: Some(50_000_000_000),
             stored_bytes: 27_000_000_000,
+            disk_stored_bytes: 27_000_000_000,
             shards_held: 14,
         };
         let members = |swarm: u32| (swarm * 6..swarm * 6 + 6).map(NodeId);
@@ -484,6 +485,13 @@ mod tests {
             (Verdict::Healthy, "away: n1 (12s)"),
         ];
         assert_eq!(found(&status), expected.map(|(verdict, message)| (verdict, message.to_owned())));
+    }
+
+    #[test]
+    fn a_shared_disk_is_short_by_what_all_its_nodes_store() {
+        let mut status = full_fleet();
+        status.nodes[3].disk_stored_bytes = 270_000_000_000;
+        assert_eq!(found(&status), [(Verdict::Degraded, "short of disk: n3 (50.00 GB free)".to_owned())]);
     }
 
     #[test]

@@ -50,7 +50,7 @@ pub struct Candidate {
     pub host: HostId,
     /// The host's, if the operator has said.
     pub site: Option<SiteId>,
-    /// What it holds, and has room for.
+    /// What it holds, and has room for. Nodes that share a disk have equal parts of it.
     pub disk_bytes: u64,
     /// One that is away keeps its place, but is given no new one.
     pub up: bool,

@@ -1,4 +1,6 @@
 //! Which swarm holds each shard.
+//!
+//! While swarms hold little, they get equal counts of shards, since all will grow alike. After that only bytes matter.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -37,7 +39,11 @@ pub(super) fn deal(
     for shard in orphans {
         table.give(table.receiver(), shard);
     }
-    table.level_counts();
+    if table.goes_by_bytes {
+        table.feed_starved()
+    } else {
+        table.level_counts()
+    }
     table.clear_around_hot_shards();
     if table.homes == old && !weights.iter().any(|weight| weight.in_transit) {
         table.level_bytes();
@@ -65,7 +71,13 @@ struct Table<'a> {
     weights: &'a [Weight],
     homes: Vec<SwarmId>,
     shares: BTreeMap<SwarmId, Share>,
-    by_count: BTreeSet<(usize, u64, SwarmId)>,
+    /// The emptiest first. The count of shards is 0 if only bytes matter.
+    by_fill: BTreeSet<(usize, u64, SwarmId)>,
+    goes_by_bytes: bool,
+    mean_bytes: u64,
+    /// A swarm with more has too many.
+    bytes_max: u64,
+    mean_shard_bytes: u64,
     count_min: usize,
     count_max: usize,
     hot_load: f64,
@@ -75,10 +87,17 @@ impl<'a> Table<'a> {
     fn new(swarms: impl Iterator<Item = SwarmId>, weights: &'a [Weight]) -> Self {
         let shares: BTreeMap<_, _> = swarms.map(|swarm| (swarm, Share::default())).collect();
         let mean = weights.len() as f64 / shares.len() as f64;
+        let bytes = weights.iter().fold(0, |sum: u64, weight| sum.saturating_add(weight.bytes));
+        let mean_bytes = bytes / shares.len() as u64;
+        let tolerated_bytes = (mean_bytes as f64 * TOLERANCE) as u64;
         Self {
             weights,
             homes: vec![SwarmId(0); weights.len()],
-            by_count: shares.keys().map(|&swarm| (0, 0, swarm)).collect(),
+            by_fill: shares.keys().map(|&swarm| (0, 0, swarm)).collect(),
+            goes_by_bytes: tolerated_bytes >= EXCESS_BYTES_MIN,
+            mean_bytes,
+            bytes_max: mean_bytes.saturating_add(tolerated_bytes.max(EXCESS_BYTES_MIN)),
+            mean_shard_bytes: bytes / weights.len().max(1) as u64,
             count_min: (mean * (1.0 - TOLERANCE)).ceil().min(mean.floor()) as usize,
             count_max: (mean * (1.0 + TOLERANCE)).floor().max(mean.ceil()) as usize,
             hot_load: hot_load(weights.iter().map(|weight| weight.requests_per_second).sum(), shares.len()),
@@ -96,9 +115,11 @@ impl<'a> Table<'a> {
 
     fn edit(&mut self, swarm: SwarmId, change: impl FnOnce(&mut Share)) {
         let share = self.shares.entry(swarm).or_default();
-        self.by_count.remove(&(share.shards.len(), share.bytes, swarm));
+        let fill =
+            |share: &Share| (if self.goes_by_bytes { 0 } else { share.shards.len() }, share.bytes, swarm);
+        self.by_fill.remove(&fill(share));
         change(share);
-        self.by_count.insert((share.shards.len(), share.bytes, swarm));
+        self.by_fill.insert(fill(share));
     }
 
     fn give(&mut self, swarm: SwarmId, shard: usize) {
@@ -125,18 +146,32 @@ impl<'a> Table<'a> {
         self.shares[&swarm].shards.len()
     }
 
-    /// The emptiest swarm that has room and no warm shard.
+    /// The swarms that have room and no warm shard, the emptiest first.
+    fn cool_receivers(&self) -> impl Iterator<Item = SwarmId> {
+        let with_room = self.by_fill.iter().take_while(|&&(count, bytes, _)| match self.goes_by_bytes {
+            true => bytes <= self.mean_bytes.max(self.bytes_max.saturating_sub(self.mean_shard_bytes)),
+            false => count < self.count_max,
+        });
+        with_room.map(|&(.., swarm)| swarm).filter(|swarm| self.shares[swarm].warm_shards == 0)
+    }
+
     fn cool_receiver(&self) -> Option<SwarmId> {
-        let with_room = self.by_count.iter().take_while(|(count, ..)| *count < self.count_max);
-        with_room.map(|&(.., swarm)| swarm).find(|swarm| self.shares[swarm].warm_shards == 0)
+        self.cool_receivers().next()
+    }
+
+    /// A swarm's shards that are not warm, with their sizes, the cheapest to give away first.
+    fn movable(&self, swarm: SwarmId) -> impl Iterator<Item = (u64, usize)> + Clone {
+        let cool =
+            self.shares[&swarm].shards.iter().filter(|(attachment, _)| *attachment != Attachment::Warm);
+        cool.map(|&(_, shard)| (self.weights[shard].bytes, shard))
     }
 
     fn receiver(&self) -> SwarmId {
-        self.cool_receiver().unwrap_or_else(|| self.by_count.first().expect("there is a swarm").2)
+        self.cool_receiver().unwrap_or_else(|| self.by_fill.first().expect("there is a swarm").2)
     }
 
     fn fullest(&self) -> SwarmId {
-        self.by_count.last().expect("there is a swarm").2
+        self.by_fill.last().expect("there is a swarm").2
     }
 
     /// Once any swarm is out of bounds, levels fully, so that the next small change moves nothing.
@@ -154,6 +189,28 @@ impl<'a> Table<'a> {
                     self.transfer(shard, to)
                 }
                 _ => return,
+            }
+        }
+    }
+
+    /// Brings new swarms up to the mean at once. A swarm that has not reported its bytes has shards, and gets none.
+    fn feed_starved(&mut self) {
+        let bytes_min = (self.mean_bytes as f64 * (1.0 - TOLERANCE)) as u64;
+        let is_starved = |&swarm: &SwarmId| {
+            self.count(swarm) < self.count_min.max(1) && self.shares[&swarm].bytes < bytes_min
+        };
+        let margin = self.mean_shard_bytes / 2;
+        for to in Vec::from_iter(self.cool_receivers().filter(is_starved)) {
+            while let held = self.shares[&to].bytes + margin
+                && held < self.mean_bytes
+                && let Some((_, shard)) =
+                    self.by_fill.iter().rev().take_while(|(_, bytes, _)| *bytes > held).find_map(
+                        |&(_, bytes, from)| {
+                            self.movable(from).find(|(size, _)| (1..bytes - held).contains(size))
+                        },
+                    )
+            {
+                self.transfer(shard, to);
             }
         }
     }
@@ -176,26 +233,42 @@ impl<'a> Table<'a> {
         }
     }
 
-    /// Moves at most one shard, from the heaviest swarm to the lightest, and only one that narrows the gap.
+    /// Relieves at most one swarm that has too many bytes, the heaviest that it can.
     fn level_bytes(&mut self) {
-        let mean = self.shares.values().map(|share| share.bytes).sum::<u64>() / self.shares.len() as u64;
-        let bound = mean + ((mean as f64 * TOLERANCE) as u64).max(EXCESS_BYTES_MIN);
+        let may_give = |swarm| self.goes_by_bytes || self.count(swarm) > self.count_min;
         let heavy =
-            self.shares.values().filter(|share| share.bytes > bound && share.shards.len() > self.count_min);
-        let light = self
-            .shares
-            .iter()
-            .filter(|(_, share)| share.warm_shards == 0 && share.shards.len() < self.count_max);
-        let Some((from, (&to, light))) =
-            heavy.max_by_key(|share| share.bytes).zip(light.min_by_key(|(_, share)| share.bytes))
-        else {
-            return;
-        };
-        let fitting = 1..=from.bytes.saturating_sub(light.bytes) / 2;
-        let movable = from.shards.iter().filter(|(attachment, _)| *attachment != Attachment::Warm);
-        let sizes = movable.map(|&(_, shard)| (self.weights[shard].bytes, shard));
-        if let Some((_, shard)) = sizes.filter(|(bytes, _)| fitting.contains(bytes)).max() {
-            self.transfer(shard, to);
+            self.shares.iter().filter(|(swarm, share)| share.bytes > self.bytes_max && may_give(**swarm));
+        let mut heavy = Vec::from_iter(heavy.map(|(&swarm, share)| (Reverse(share.bytes), swarm)));
+        let mut light = Vec::from_iter(self.cool_receivers().map(|swarm| (self.shares[&swarm].bytes, swarm)));
+        heavy.sort_unstable();
+        light.sort_unstable();
+        let relief = heavy.into_iter().find_map(|(_, from)| {
+            let trade = |is_swap| {
+                light.iter().find_map(|&(_, to)| self.trade(from, to, is_swap).map(|trade| (from, to, trade)))
+            };
+            trade(false).or_else(|| trade(true))
+        });
+        if let Some((from, to, (given, returned))) = relief {
+            self.transfer(given, to);
+            returned.into_iter().for_each(|shard| self.transfer(shard, from));
         }
+    }
+
+    /// The shard to give, and in a swap the one to take back, that leave two swarms most even and `to` within bounds.
+    fn trade(&self, from: SwarmId, to: SwarmId, is_swap: bool) -> Option<(usize, Option<usize>)> {
+        let (heavy, light) = (self.shares[&from].bytes, self.shares[&to].bytes);
+        let returns = match is_swap {
+            true => Vec::from_iter(self.movable(to).map(|(bytes, shard)| (bytes, Some(shard)))),
+            false => vec![(0, None)],
+        };
+        // Less is not worth the copies.
+        let worthwhile = (self.mean_shard_bytes / 8).max(1)..=self.bytes_max.saturating_sub(light);
+        let trades = self.movable(from).flat_map(|(given_bytes, given)| {
+            returns
+                .iter()
+                .map(move |&(bytes, returned)| (given_bytes.saturating_sub(bytes), (given, returned)))
+        });
+        let fitting = trades.filter(|(bytes, _)| worthwhile.contains(bytes));
+        fitting.min_by_key(|(bytes, _)| (heavy - bytes).max(light + bytes)).map(|(_, trade)| trade)
     }
 }
