@@ -5,7 +5,6 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 ## Open
 
 - [N4340: Firefox without UDP takes 8 s to leave a dead guard](N4340-firefox-without-udp-leaves-a-dead-guard-late.md)
-- [N4240: a disk with slow fsyncs refills very slowly](N4240-slow-fsyncs-starve-a-refill.md)
 - [A read guard can mark a mailbox's reader, and one node can guess from timing](K34-marking-and-timing.md)
 - [Retired directory keys can deceive a worker who missed the hand-over](K38-retired-directory-keys.md)
 - [A deleted message's `--id` can test a guess at its text](K43-deleted-id-tests-a-guess.md)
@@ -827,6 +826,9 @@ The older bugs above are not counted. Fixes caused 79 of the new ones: N2061, N2
 - [N4268: a deputy's timer from 0.6.0 is shown as in force, and is not](N4268-deputys-timer-waits-after-the-upgrade.md)
 - [N4320: a mailbox with a lock could not be emptied while a file was held back](N4320-drop-refused-behind-a-held-file.md)
 - [N4300: a registrar's spare device called a book whole that lacked a revocation](N4300-spare-registrar-vouches-for-the-book.md)
+- [N4240: a disk with slow fsyncs refills very slowly](N4240-slow-fsyncs-starve-a-refill.md)
+- [N4360: a paced copy kept a shard from taking mail](N4360-paced-copy-stops-a-shard.md)
+- [N4361: nodes that share a disk each counted all its room](N4361-shared-disk-counted-many-times.md)
 
 ## Without a number
 

@@ -2,6 +2,7 @@
 
 - [Planning the end state, and pacing only the way there](placement.md)
 - [Placement over sites](sites.md)
+- [Levelling by bytes, and a burnt site's repair](levelling.md)
 - [Spreading the directory over sites](directory-over-sites.md)
 - [Going on by itself when a site fails](site-failures.md)
 - [How many shards a new network gets](shard-count.md)

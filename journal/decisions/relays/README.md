@@ -3,6 +3,7 @@
 - [The onion format](onion-format.md)
 - [Relays and storage nodes are different hosts](roles.md)
 - [One duty for each relay host](duties.md)
+- [An old middle's replay records](replay-records.md)
 - [The curious node](curious-node.md)
 - [Links, and the node's loop](links.md)
 - [Push-back at relays](push-back.md)

@@ -82,6 +82,41 @@ The trial's switches are in `journal/experiments/shared-disks-rules.patch`.
 - **That exempting a log's growth from the pace was enough.** With every fsync at 200 ms, each exempt frame began a new rest, and the backlog never moved. A copy is now owed twice the growth, so it always gains.
 - **That the model's rates would carry over.** Real processes got about half of them.
 
+## Where a real run's disks go
+The same scenario ran once with every operation logged (`journal/experiments/shared-disk-trace.patch`), in a debug build on a busy machine, with seed 4711. The emulated disk's prices are counts, so the shares hold. The p99 was 0.25 s when calm and 0.33 s in refills.
+
+| share of a disk's time, when calm | |
+|---|---|
+| mail's fsyncs | 19% |
+| ten scrubs, at 175 kB/s for the median member | 16% |
+| reads of `pulse` and of each log's `base` | 13% |
+| fsyncs of `pulse` | 3% |
+
+So the disks are half busy before any refill, where the model has a third. A real kernel would serve the third row from memory, but the lab charges every read, and it was left so.
+A refill then got 42 to 52% of its disk's time. An eighth of that is the syncs themselves, and each shard of 2 MB costs five syncs of folders besides, so the rate was 2.3 to 3.9 MB/s. **Half of the disk's bytes is out of reach in this scenario** unless scrubs stop.
+The scrub's step ended with the record that passed 128 KiB, so nearly every step was two reads and waited twice. It now aims at 94 KiB, which is always one read.
+In the model that took the slowest scrub from 239 to 255 kB/s, and one refill from 7.1 to 6.5 MB/s. Letting a copy's step take 70 ms gave 7.1 back, but took the model's p99 from 108 to 176 ms, so 50 ms stays.
+
+A paired run with 0.6.0 was tried again, with three labs at once on 32 cores. They starved each other, and no version printed a figure within its limit of 240 or 320 s. Run one lab at a time.
+
+## A slow disk, or a busy one
+To one node, a queue and a latency look alike. They differ over time: a busy disk is sometimes quick.
+
+| rule | verdict |
+|---|---|
+| Allow for the quickest step of the last few minutes | Rejected on paper. Two refills keep a disk busy all the time, so each would take the other's steps for latency, and both would grow without end |
+| Allow for the quickest step ever | Rejected on paper. A disk that turns slow is never noticed |
+| **Raise the allowance only after 32 smallest steps in a row were late, and lower it at any quicker step** | Chosen. All paced work is resting then, so it cannot be the cause. Every 33rd step is small again, to look |
+
+| on a disk of 12 MB/s whose fsyncs take 200 ms | MB/s |
+|---|---|
+| before | 0.35 |
+| the allowance alone, with fsyncs that cost nothing for bytes | 1.4 |
+| with credit for two steps | 3.5 |
+
+With credit for a quarter of a second, frames trickled in during an fsync and each waited for two. Each new segment costs three more fsyncs, so about 4.3 MB/s is the most that steps of this length can give.
+Nine refills on one cheap disk did not raise each other's allowance: the p99 was 296 ms, against 293 before.
+
 ## Still open
 - The search beyond known damage, and the check each second that a log's last segment is there, still run on the thread. Checkpoints, and the deletion of a whole shard that has moved, are not paced.
-- The rule cannot tell a disk that is slow to answer from one that is busy. With every fsync at 200 ms, a refill gets about 0.3 MB/s by arithmetic, or twice the log's growth.
+- A disk that mail alone overloads for over half a minute passes for a slow one, and a refill then takes up to half of it until one step is quick.
