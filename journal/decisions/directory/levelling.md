@@ -18,6 +18,7 @@ A move never takes its receiver past the bound, so the sum of all excesses falls
 
 | shards, and seeds | fullest over mean | shards moved in 14 days | after a tenth more nodes |
 |---|---|---|---|
+| 960, one, by the old rule | 1.38 | 12 | 1.37 |
 | 960, four | 1.22 to 1.25 | 43 to 55 | 1.17 to 1.18 |
 | 3,600, two | 1.21 to 1.24 | 55 to 61 | 1.06 |
 
