@@ -10,14 +10,22 @@ Nothing was built or run, so a claim that a test fails without its fix is its au
 
 | where | what was lost | what would restore it |
 |---|---|---|
-| `known/restore_from_before_upgrade_leaks_posts` | Its backup came from 0.4.0, so the loss could not be proved. It now comes from 0.6.0, where it can. No script checks that a removed person reads nothing after a loss that is only claimed | Play it on the archive of 0.4.0 |
-| `known/restore_from_before_upgrade_is_told`, deleted | It mixed no versions, and its mechanism stays. Only the predicate `may_hide_a_loss` has a test now, and the way from a sender's claim to the status has none. [Its decision](../decisions/storage/claimed-losses.md) still names the script | The same archive, asserting `claimed_loss` until `new-history` |
-| `groups/leaver_of_old_group_reads_on`, `links/woken_follower_posts_to_thief` | Their group's record came from 0.3.0 and took no notes. The code for such records stays, and one unit test in `posted_notes.rs` was found for it | A leave and a sign-out on the archive of 0.3.0, with the admin away |
 | `groups/released_*`, `groups/*restore_of_last_release_*`, `groups/spare_of_last_release_vouches`, `operator/folder_of_last_release_is_whole` and the other scripts that moved to 0.6.0 | Their verdicts stand, but their data no longer comes from the release that had the bug | The same verdicts on the archives of 0.2.0 to 0.5.0 |
 | `groups/unchecked_authors_are_told`, deleted | No test was found for the event `unchecked`, which `groups/authors.rs` still logs | A test with a large group that has no roll |
 | `known/k5_leftover_watermarks`, `known/k5b_foreign_groups_folder`, deleted | They stopped every node for the upgrade, so they mixed no versions. The replica's tests of released logs have both cases, but nobody has recorded that those fail with the fixes undone | Undo each fix once, and record the outcome |
 | `audit/story_upgrade.py` | Both stories upgraded from 0.1.0, and one crashed while groups moved to records. The archives' tests move those groups, with no crash | Kills during the first sync on the archive of 0.1.0 |
 | `time_for_which_full_disks_keep_mail_from_its_reader_…` | It asserted that senders would not take that mail for expired after a loss. The clock that it read is gone, and nothing took the assertion's place. Frozen swarms have such a test, and full ones do not | Burn the swarm after the 90 s, and assert that the mail goes again |
+| `links/woken_follower_posts_to_thief` | Its group's record came from 0.3.0 and took no notes. No test has such a record and a follower that wakes with a dead read link | The same on the archive of 0.3.0 |
+
+### Restored since
+
+These play the old verdicts on stored archives, in the worker's tests `upgrade::shut_out`. They pass, and were not run with the old fixes undone.
+
+| where | what is checked again |
+|---|---|
+| `known/restore_from_before_upgrade_leaks_posts` | Every node goes back to the archive of 0.4.0. A member finds a loss that it cannot prove, and the removed person reads nothing. The post goes after `new-history` and `group vouch`. One group stands for the script's four, and going on by `group join` is not played |
+| `known/restore_from_before_upgrade_is_told` | In that test the status has `claimed_loss` until `new-history` |
+| `groups/leaver_of_old_group_reads_on` | A leave and a sign-out on the archive of 0.3.0, with the admin away |
 
 ## Promises that became narrower
 

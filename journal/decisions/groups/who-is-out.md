@@ -43,6 +43,20 @@ A revocation is called in force only once the registrar sees its book in the map
 
 **What that opens.** Anybody with an invite can make a book, and every poster would read it. So only 8 name themselves, and none displaces another. `network books` lets the operator add a ninth, or bar one. A false book can revoke nobody, since only a lock counts.
 
+That left three faults. A bar freed a place, which the next false book took, so the operator could never end a flood. A restore could forget a real book's name, and a flood could then take its place. And a registrar saw its ID only once a revocation was stuck.
+
+| option | verdict |
+|---|---|
+| Rank books by their staff, or by their age | Made-up staff cost nothing, and first come already ranks by age |
+| No bound, or one shared shelf for the books past it | A flood then costs every post, or fills that shelf |
+| Only one book names itself | A flood costs nothing, but every second organisation needs a command, even where nobody floods |
+| **Eight, and none once the operator has barred any; `new-history` keeps the places that the folder has seen** | A named book stays named, and `network books only` ends a flood for good |
+
+Staff get their invites from their book, so it is named before any of their devices can be seized. A book that comes after a flood still needs the operator, and its registrar is told so. No rule can spare that: a false registrar can do all that a real one does, so only the operator can tell them apart.
+The same holds after a restore from before a book was named, if no command from the operator's folder had seen it.
+
+The test of a restore first passed without its fix. It restored only the nodes' `data`, and the map beside their keys named the book again.
+
 The open shelf now has addresses in place of hashes, because a roll can be tested only for an address. That is 32 bytes for each revoked person in place of 8, and it shows those addresses, with no names.
 
 ## A book that has been lost

@@ -31,4 +31,4 @@ A timer or a block takes one more read of the list if the command did not make o
 - A decision from before 0.7.0 has no date, and counts by its version.
 
 ## Tests
-In the simulator's `groups::behind`: each of two devices is fast or slow, and each connects first, for a timer, a block and a contact; the same between colleagues; and two admins. The expected failure `open_n2903_…` passes unchanged, as `so_does_one_with_no_link`.
+In the simulator's `groups::behind`: each of two devices is fast or slow, and each connects first, for a timer, a block and a contact; the same between colleagues; and two admins. The expected failure `open_n2903_…` passes unchanged, as `so_does_one_with_no_link`. All four failed with the fix switched off.

@@ -14,4 +14,4 @@ So a lying worker can cause one line and one version of the roster for each such
 
 **Limits.** If the old backup already has a declared loss, the claim looks like a stub from before that loss, and is not shown. If no sender returns, [nothing can show the restore](../../bugs/K4-whole-restore-unnoticed.md).
 
-**Test.** `regressions/known/restore_from_before_upgrade_is_told` needed a running 0.4.0, and [was deleted](../directory/one-level.md). `a_loss_is_noted_as_claimed_only_…` now starts twice from 0.4.0's stored data, and checks the signed roster. No test reads the status's line, or sees `new-history` end it.
+**Test.** `regressions/known/restore_from_before_upgrade_is_told` needed a running 0.4.0, and [was deleted](../directory/one-level.md). `a_loss_is_noted_as_claimed_only_…` now starts twice from 0.4.0's stored data, and checks the signed roster. `upgrade::shut_out` reads the status's line, and sees `new-history` end it.

@@ -20,7 +20,7 @@ const BOOKS_UNASKED_MAX: usize = 8;
 pub struct BookChoices {
     /// These are named once a node has found them, however many there are.
     pub added: BTreeSet<MailboxId>,
-    /// These never are.
+    /// These never are. While there are any, no book names itself, since a flood would take each place that a bar frees.
     pub barred: BTreeSet<MailboxId>,
 }
 
@@ -33,7 +33,7 @@ impl Map {
     /// Whether it would name `book`, and does not yet.
     pub fn has_room_for(&self, book: &MailboxId, roster: &Roster) -> bool {
         let (books, BookChoices { added, barred }) = (self.books(), roster.book_choices());
-        (books.len() < BOOKS_UNASKED_MAX || added.contains(book))
+        (books.len() < BOOKS_UNASKED_MAX && barred.is_empty() || added.contains(book))
             && !books.contains(book)
             && !barred.contains(book)
     }
@@ -92,6 +92,6 @@ mod tests {
 
         roster.set_book_choices(&BookChoices { added: books([50, 51]), barred: books([1]) });
         map.name_books(books((1..20).chain([50])), &roster);
-        assert_eq!(map.books(), books((2..9).chain([50, 99])));
+        assert_eq!(map.books(), books((2..8).chain([50, 99])));
     }
 }

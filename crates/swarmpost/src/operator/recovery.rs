@@ -110,6 +110,7 @@ async fn begin_history(session: &mut Session, output: Output) -> anyhow::Result<
         return output.result("new_history", &json!({ "start": start }), text);
     }
     let (keys, last_version) = history_keys_and_floor(session)?;
+    let books = super::books::seen(session)?;
     // Before the history, so that no worker is given a map from which a decision is missing.
     session.merge(Exit::Unreachable).await?;
     super::deposits::put_back(session).await?;
@@ -133,7 +134,9 @@ async fn begin_history(session: &mut Session, output: Output) -> anyhow::Result<
     };
     // A directory that has only now heard from every node took no settings before.
     session.merge(Exit::Unknown).await?;
-    let roster = session.remember().await?.roster;
+    let network = session.remember().await?;
+    super::books::keep_places(session, &books - &network.map.books(), output).await;
+    let roster = network.roster;
     if let Some(shorter) = session.facts.rulings().shorter_retention(&roster) {
         output.note(format!(
             "The retention is {} again. You had shortened it to {}, which deletes mail, so repeat that with `swarmpost network set` if you still mean it.",

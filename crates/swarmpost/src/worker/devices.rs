@@ -136,7 +136,9 @@ pub fn report_enrolment(client: &Handle, output: Output) -> anyhow::Result<()> {
 pub fn describe(standing: &Standing) -> String {
     let staff = match &standing.enrolment {
         Enrolment::None => None,
-        Enrolment::Registrar => Some("you are the registrar".to_owned()),
+        Enrolment::Registrar => {
+            standing.staff_list.as_ref().map(|id| format!("you are the registrar of list {id}"))
+        }
         Enrolment::Waiting => Some("the registrar has yet to answer".to_owned()),
         Enrolment::Rebuffed { reason, .. } => Some(format!("not enrolled: {reason}")),
         Enrolment::Enrolled { you } => Some(format!("enrolled as {} ({})", you.name, you.id)),

@@ -53,7 +53,7 @@ fn expire(world: &World) {
     operate(world, &["set", "--retention", "14d", "--yes"]);
 }
 
-fn copy_disks(world: &mut World, roles: &[NodeRole], from: &str, to: &str) {
+pub fn copy_disks(world: &mut World, roles: &[NodeRole], from: &str, to: &str) {
     for node in Vec::from_iter(roles.iter().flat_map(|role| world.network.nodes_with(*role))) {
         world.network.node(node).switch_off().unwrap();
         let [from, to] = [from, to].map(|name| world.path(&format!("network/nodes/{node}/{name}")));

@@ -3,8 +3,10 @@
 use std::fs;
 
 use serde_json::{Value, json};
+use swarmpost_map::NodeRole;
 
-use crate::harness::{Worker, World, texts};
+use crate::harness::{Worker, World, eventually, texts};
+use crate::remembering::copy_disks;
 
 const SHEET: &str = "id,name,office,teams\r\n\
     E1,Amina Yusuf,Goma,Water;Logistics\r\nE2,\"Dupré, Zoé\",Goma,Water\r\n\
@@ -400,4 +402,62 @@ fn a_revocation_is_not_in_force_while_the_operator_bars_the_book() {
     books(&["add", &id]);
     office.registrar.ok(&["sync"]);
     assert_eq!(state(), "revoked");
+}
+
+#[test]
+fn no_flood_of_staff_lists_takes_a_real_ones_place_after_a_restore_and_one_command_ends_it() {
+    let mut office = Office::new(World::running());
+    let (all, network) =
+        ([NodeRole::Directory, NodeRole::Relay, NodeRole::Storage], office.world.path("network"));
+    let operator = office.world.newcomer("operator");
+    let operate = |words: &[&str]| operator.ok(&[&["network", "--dir", &network], words].concat());
+    let named = || {
+        let listed = operate(&["books"]);
+        Vec::from_iter(listed.lines().filter_map(|line| line.strip_suffix("  named").map(str::to_owned)))
+    };
+    // A node also keeps the map beside its keys, and that would name the list again.
+    let copy = |world: &mut World, from: &str, to: &str| {
+        for node in all.map(|role| world.network.nodes_with(role)).concat() {
+            world.network.node(node).switch_off().unwrap();
+            let maps = [from, to].map(|name| if name == "data" { "keys/map" } else { "map-backup" });
+            let [from, to] = maps.map(|name| world.path(&format!("network/nodes/{node}/{name}")));
+            fs::copy(from, to).unwrap();
+        }
+        copy_disks(world, &all, from, to);
+    };
+    let restore = |world: &mut World| {
+        copy(world, "backup", "data");
+        operate(&["new-history", "--yes", "--timeout", "60s"]);
+        world.up();
+    };
+    copy(&mut office.world, "data", "backup");
+    assert_eq!(office.import(SHEET, &[]).code, 0);
+    office.registrar.ok(&["sync"]);
+    eventually(|| named().len() == 1);
+    let real = named().remove(0);
+    assert_eq!(office.registrar.status()["staff_list"], real.as_str());
+    restore(&mut office.world);
+
+    let (sheet, world) = (office.world.path("false.csv"), &office.world);
+    fs::write(&sheet, "id,name,office,teams\nX1,Nobody,Goma,\n").unwrap();
+    let flood = Vec::from_iter((0..9).map(|place| world.worker(&format!("false-{place}"))));
+    for (place, one) in flood.iter().enumerate() {
+        let invites = world.path(&format!("false-invites-{place}"));
+        one.ok(&["staff", "import", &sheet, "--invites", &invites]);
+    }
+    let sync_flood = || {
+        std::thread::scope(|scope| flood.iter().for_each(|one| _ = scope.spawn(|| one.ok(&["sync"]))));
+    };
+    sync_flood();
+    eventually(|| named().len() == 8);
+    assert!(!named().contains(&real));
+    office.registrar.ok(&["sync"]);
+    eventually(|| named().contains(&real));
+
+    operate(&["books", "only", &real]);
+    restore(&mut office.world);
+    sync_flood();
+    office.registrar.ok(&["sync"]);
+    eventually(|| named().contains(&real));
+    assert_eq!(named(), [real]);
 }

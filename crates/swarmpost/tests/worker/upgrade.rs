@@ -1,6 +1,7 @@
 //! Groups that the released program made, on the network that it left. `releases/make-groups` says what had been done.
 
 mod seasoned;
+mod shut_out;
 mod staffed;
 
 use std::net::SocketAddr;
@@ -39,6 +40,18 @@ fn readdress(folder: &Path, memory: &Path) -> Vec<String> {
 async fn upgraded(folder: &Path, memory: &Path, lacks_middles: bool) -> LocalNetwork {
     let cards = readdress(folder, memory);
     let mut network = LocalNetwork::open(folder, Path::new(PROGRAM)).unwrap();
+    start_renumbered(&mut network, folder, cards).await;
+    if lacks_middles {
+        let cards = [(); 2].map(|()| network.add_node(NodeRole::Relay).unwrap().1);
+        network.operator.ask(&Request::AdmitAs(Duty::Middle, cards.into())).await.unwrap();
+    }
+    network.up().await.unwrap();
+    network.refresh_invite_file().await.unwrap();
+    network
+}
+
+/// Starts nodes whose data has other addresses than their `cards`.
+async fn start_renumbered(network: &mut LocalNetwork, folder: &Path, cards: Vec<String>) {
     for role in [NodeRole::Directory, NodeRole::Relay, NodeRole::Storage] {
         network.nodes_with(role).into_iter().for_each(|node| network.node(node).start().unwrap());
     }
@@ -51,13 +64,6 @@ async fn upgraded(folder: &Path, memory: &Path, lacks_middles: bool) -> LocalNet
     eventually(|| renumber.output().unwrap().status.success());
     network.operator = Operator::open(folder).unwrap();
     network.wait_until(|status| status.founded).await.unwrap();
-    if lacks_middles {
-        let cards = [(); 2].map(|()| network.add_node(NodeRole::Relay).unwrap().1);
-        network.operator.ask(&Request::AdmitAs(Duty::Middle, cards.into())).await.unwrap();
-    }
-    network.up().await.unwrap();
-    network.refresh_invite_file().await.unwrap();
-    network
 }
 
 fn unpack(name: &str) -> TempDir {

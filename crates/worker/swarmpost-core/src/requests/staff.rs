@@ -22,6 +22,8 @@ pub struct Standing {
     pub phrase_pinned: bool,
     /// Whether this device has the phrase, so that a thief would too.
     pub holds_phrase: bool,
+    /// For a registrar, the ID by which the operator knows its staff list.
+    pub staff_list: Option<String>,
 }
 
 impl Standing {
@@ -33,6 +35,7 @@ impl Standing {
             signing_out: tx.is_signing_out()?,
             phrase_pinned: tx.is_phrase_pinned()?,
             holds_phrase: tx.identity().account().is_some(),
+            staff_list: tx.staff_list_id()?,
         })
     }
 }

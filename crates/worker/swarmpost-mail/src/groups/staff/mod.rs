@@ -113,6 +113,14 @@ impl Tx<'_> {
         Ok([orders::FAILED.all(self)?, self.staff().team_failures()?].concat())
     }
 
+    /// For a registrar, the ID by which the operator knows its book.
+    pub fn staff_list_id(&self) -> Result<Option<String>> {
+        Ok(match self.setting(ROLE)? {
+            Some(Role::Registrar(by)) => Some(data_encoding::HEXLOWER.encode(by.book.as_bytes())),
+            _ => None,
+        })
+    }
+
     /// The mailbox whose followers hear when the book changes.
     pub fn all_staff_mailbox(&self) -> Result<Option<MailboxId>> {
         self.staff().organisation()?.map_or(Ok(None), |by| self.groups().mailbox(&teams::all_staff(&by)))

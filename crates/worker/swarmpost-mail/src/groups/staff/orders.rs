@@ -5,7 +5,6 @@
 
 use std::collections::BTreeSet;
 
-use data_encoding::HEXLOWER;
 use serde::{Deserialize, Serialize};
 use swarmpost_envelope::Address;
 use swarmpost_staff::Entry;
@@ -100,7 +99,7 @@ impl Staff<'_> {
 
     /// What is then owed, in words.
     pub(crate) fn naming_text(self) -> Result<String> {
-        let book = self.organisation()?.map(|by| HEXLOWER.encode(by.book.as_bytes())).unwrap_or_default();
+        let book = self.0.staff_list_id()?.unwrap_or_default();
         Ok(format!(
             "shutting the revoked out of outsiders' groups, which waits until the network's map names your staff list. If that lasts, have the operator run `swarmpost network books add {book}`"
         ))
