@@ -27,6 +27,9 @@ pub enum Figure {
     UrgentText,
     UrgentPost,
     Overview,
+    /// The photos alone.
+    PhotosLegible,
+    /// The photos, and every other file.
     Legible,
     Everything,
     TimesFloor,
@@ -247,8 +250,10 @@ impl Watch {
                 .urgent
                 .iter()
                 .map(|(id, figure)| (*figure, wait(reader.woke, reader.shown.get(id).copied())));
+            let photos = waits_until(&reader.legible, &self.photos).into_iter().reduce(f64::max);
             for (figure, value) in samples
                 .into_iter()
+                .chain(photos.map(|wait| (Figure::PhotosLegible, wait)))
                 .chain(self.limits)
                 .chain(live)
                 .chain(unsent)
