@@ -24,8 +24,8 @@ pub enum Class {
     Notice,
     /// See [`Priority::Backlog`].
     Backlog,
-    /// See [`Priority::SmallFile`].
-    SmallFile,
+    /// See [`Priority::Sketch`].
+    Sketch,
     /// See [`Priority::Part`].
     Part,
 }
@@ -37,7 +37,7 @@ impl From<Priority> for Class {
             Priority::Newest => Self::Newest,
             Priority::Group => Self::Group,
             Priority::Backlog => Self::Backlog,
-            Priority::SmallFile => Self::SmallFile,
+            Priority::Sketch => Self::Sketch,
             Priority::Part => Self::Part,
         }
     }

@@ -327,8 +327,8 @@ pub enum Priority {
     Backlog,
     /// The newest posts of groups, and their records. After the worker's own newest mail.
     Group,
-    /// Small files and pictures' sketches. After a backlog, even one that had to be asked for again, and before other parts.
-    SmallFile,
+    /// Pictures' sketches. After a backlog, even one that had to be asked for again, and before other parts.
+    Sketch,
 }
 
 impl Priority {
@@ -339,7 +339,7 @@ impl Priority {
             Self::Newest => 1,
             Self::Group => 2,
             Self::Backlog => 3,
-            Self::SmallFile => 4,
+            Self::Sketch => 4,
             Self::Part => 5,
         }
     }

@@ -9,6 +9,8 @@ use crate::Manifest;
 /// A file's start is this share of it, and at most so long.
 const START_SHARE: usize = 5;
 const START_BYTES_MAX: usize = 16 << 10;
+/// A member sees how much is asked for, so that is rounded up to this.
+const ASKED_STEP_BYTES: usize = 1024;
 const END_OF_JPEG: [u8; 2] = [0xff, 0xd9];
 
 /// How much of a file of this length a sketch may lie in.
@@ -39,9 +41,9 @@ impl Sketch {
         (picture.ends_with(&END_OF_JPEG) && start < end && end <= sketch.bytes_to_ask()).then_some(sketch)
     }
 
-    /// How much of the first part to ask for. It follows from the parts' stored size, so it shows a swarm no other.
+    /// How much of the first part to ask for. It is never more than a sketch may lie in.
     pub fn bytes_to_ask(&self) -> usize {
-        start_bytes(self.manifest.sealed_bytes())
+        start_bytes(self.manifest.sealed_bytes()).min(self.place.end.next_multiple_of(ASKED_STEP_BYTES))
     }
 
     /// Takes it from the start of the sealed first part, if it is all there, and as its sender made it.

@@ -6,7 +6,7 @@ use swarmpost_base::MailboxId;
 use swarmpost_mail::{Result, Row, Tx, WantedFile};
 use swarmpost_wire::link::Priority;
 
-/// A file of up to this size is most likely read as a message is, and goes next after the backlog.
+/// A file of up to this size is most likely read as a message is, and goes next after the sketches.
 const SMALL_FILE_BYTES: u64 = 16 * 1024;
 /// A larger one would hold up the pictures for too long.
 const MIDDLING_FILE_BYTES: u64 = 512 * 1024;
@@ -19,7 +19,8 @@ const RATE_GUESS: u64 = 25_000;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Turn {
     Requested,
-    /// Small files, and the starts that hold sketches.
+    /// The starts that hold sketches.
+    Sketch,
     Small,
     /// Other files that show nothing until they are whole.
     Middling,
@@ -30,8 +31,8 @@ impl Turn {
     pub fn priority(self) -> Priority {
         match self {
             Self::Requested => Priority::Group,
-            Self::Small => Priority::SmallFile,
-            Self::Middling | Self::Last => Priority::Part,
+            Self::Sketch => Priority::Sketch,
+            Self::Small | Self::Middling | Self::Last => Priority::Part,
         }
     }
 }
@@ -64,7 +65,7 @@ impl Starts {
             };
             let (turn, start) = match (start, bytes_left) {
                 _ if is_requested => (Turn::Requested, None),
-                (Some(bytes @ 1..), _) => (Turn::Small, Some(bytes as u64)),
+                (Some(bytes @ 1..), _) => (Turn::Sketch, Some(bytes as u64)),
                 (None, ..=SMALL_FILE_BYTES) => (Turn::Small, None),
                 (None, ..=MIDDLING_FILE_BYTES) => (Turn::Middling, None),
                 _ => (Turn::Last, None),
