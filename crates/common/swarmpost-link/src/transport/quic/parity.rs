@@ -8,8 +8,8 @@ use bytes::BytesMut;
 
 /// The start of a long header, with no version that QUIC has.
 const MARK: [u8; 2] = [0xc1, 0xff];
-/// How many packets are covered in all, which is about the newest 50, and by each datagram.
-const COVERED_PACKETS: usize = 20;
+/// How many packets are covered in all, which is the newest 50 of most mailboxes and a backlog's marks, and by each datagram.
+const COVERED_PACKETS: usize = 30;
 const ROW_PACKETS: usize = 10;
 /// The mark, the XOR of the packets' lengths, and the last two bytes of each.
 pub const HEADER_BYTES: usize = 4 + 2 * ROW_PACKETS;
