@@ -31,6 +31,10 @@ pub const ROUTES_MAX: usize = 3;
 pub const REPLY_FRAME_BYTES_MAX: usize = 16 * 1024;
 /// Reply bytes that a member may send on a new circuit before it gets credit.
 pub const CIRCUIT_WINDOW_BYTES: u32 = 192 * 1024;
+/// The most frames on a circuit's branch. A guard holds them all until they are claimed.
+pub const BRANCH_FRAMES_MAX: usize = 640;
+/// The most that those frames come to.
+pub const BRANCH_BYTES_MAX: usize = 3 << 20;
 /// The largest frame between nodes.
 pub const PEER_FRAME_BYTES_MAX: usize = 8 * 1024 * 1024;
 

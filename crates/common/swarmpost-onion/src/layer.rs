@@ -27,7 +27,9 @@ pub fn header_name(header: &[u8]) -> Option<HeaderName> {
 /// AES-GCM under one key, with the count of messages as the nonce.
 pub struct Cipher {
     key: crypto::Cipher,
-    count: u64,
+    /// What a branch's key is made from.
+    secret: Zeroizing<[u8; 32]>,
+    pub count: u64,
 }
 
 impl Cipher {
@@ -37,8 +39,12 @@ impl Cipher {
     }
 
     fn derive(purpose: &str, material: &[u8]) -> Self {
-        let key = Zeroizing::new(blake3::derive_key(purpose, material));
-        Self { key: crypto::Cipher::aes_256_gcm(&key), count: 0 }
+        let secret = Zeroizing::new(blake3::derive_key(purpose, material));
+        Self { key: crypto::Cipher::aes_256_gcm(&secret), secret, count: 0 }
+    }
+
+    fn branch(&self) -> Self {
+        Self::derive("swarmpost onion 1 branch", &*self.secret)
     }
 
     /// Encrypts `buffer[from..]` and appends the tag.
@@ -86,25 +92,35 @@ pub const fn reply_overhead(first: bool) -> usize {
 pub struct LayerSealer {
     cipher: Cipher,
     // The hop's own randomness goes into the key, so even a replay that it has forgotten repeats no key and nonce.
-    salt: [u8; SALT_BYTES],
+    // A branch has none of its own, so that any of its frames can be opened first.
+    salt: Option<[u8; SALT_BYTES]>,
+    may_branch: bool,
 }
 
 impl LayerSealer {
     pub fn new(layer: &Layer, random: &mut impl CryptoRng) -> Self {
         let salt: [u8; SALT_BYTES] = random.random();
-        Self { cipher: layer.reply_cipher(&salt), salt }
+        Self { cipher: layer.reply_cipher(&salt), salt: Some(salt), may_branch: true }
     }
 
+    /// That of the stream's branch. There is only one, or its nonces would repeat.
+    pub fn branch(&mut self) -> Option<Self> {
+        std::mem::take(&mut self.may_branch).then(|| Self {
+            cipher: self.cipher.branch(),
+            salt: None,
+            may_branch: false,
+        })
+    }
+
+    /// Whether the next frame begins with the salt.
     pub fn is_first(&self) -> bool {
-        self.cipher.count == 0
+        self.salt.is_some()
     }
 
     /// Seals `pieces`, followed by zeros, into a frame of `frame_len` bytes.
     pub fn seal<const N: usize>(&mut self, pieces: [&[u8]; N], frame_len: usize) -> Vec<u8> {
         let mut frame = Vec::with_capacity(frame_len);
-        if self.is_first() {
-            frame.extend_from_slice(&self.salt);
-        }
+        frame.extend(self.salt.take().into_iter().flatten());
         let from = frame.len();
         pieces.iter().for_each(|piece| frame.extend_from_slice(piece));
         assert!(frame.len() + TAG_BYTES <= frame_len);
@@ -123,6 +139,11 @@ pub struct LayerOpener {
 impl LayerOpener {
     pub fn new(layer: Layer) -> Self {
         Self { layer, cipher: None }
+    }
+
+    /// The cipher of the stream's branch, once the salt has come.
+    pub fn branch(&self) -> Option<Cipher> {
+        self.cipher.as_ref().map(Cipher::branch)
     }
 
     /// Expects a salt again.

@@ -6,6 +6,7 @@
 // Without a keyring nothing peels, and the two halves share their formats' files.
 #![cfg_attr(not(feature = "keyring"), allow(dead_code, unused_imports))]
 
+mod branch;
 #[cfg(feature = "keyring")]
 mod keyring;
 mod layer;
@@ -15,6 +16,7 @@ mod middle;
 mod replay;
 mod worker;
 
+pub use branch::{BranchReader, BranchReplies};
 #[cfg(feature = "keyring")]
 pub use keyring::{HeaderOpener, Keyring, OpenedHeader};
 pub use member::{Opened, ReplyWriter, UncheckedRequest};

@@ -121,19 +121,7 @@ impl Keyring {
 #[cfg(feature = "keyring")]
 impl Opened {
     fn new(layer: &Layer, payload: &[u8], random: &mut impl CryptoRng) -> Self {
-        let writer = ReplyWriter {
-            onion: layer.name,
-            sealer: LayerSealer::new(layer, random),
-            sealed: VecDeque::new(),
-            pending: Vec::new(),
-            sent_bytes: 0,
-            allowed_bytes: CIRCUIT_WINDOW_BYTES.into(),
-            is_in_burst: false,
-            map_version: 0,
-            epoch: [0; 4],
-            opening_bytes: OPENING_BYTES,
-            state: WriterState::Open,
-        };
+        let writer = ReplyWriter::new(layer.name, LayerSealer::new(layer, random));
         Self { request: read_request(payload, &layer.name), writer }
     }
 }
@@ -172,6 +160,10 @@ pub struct ReplyWriter {
     pub epoch: [u8; 4],
     /// How much goes in short frames.
     pub opening_bytes: u64,
+    /// The size of later frames.
+    frame_bytes: usize,
+    /// On a branch: where in `pending` the next reply begins. Each frame says so, and can then be read without the last.
+    next_reply: Option<usize>,
     state: WriterState,
 }
 
@@ -183,6 +175,35 @@ enum WriterState {
 }
 
 impl ReplyWriter {
+    fn new(onion: HeaderName, sealer: LayerSealer) -> Self {
+        Self {
+            onion,
+            sealer,
+            sealed: VecDeque::new(),
+            pending: Vec::new(),
+            sent_bytes: 0,
+            allowed_bytes: CIRCUIT_WINDOW_BYTES.into(),
+            is_in_burst: false,
+            map_version: 0,
+            epoch: [0; 4],
+            opening_bytes: OPENING_BYTES,
+            frame_bytes: REPLY_FRAME_BYTES_MAX,
+            next_reply: None,
+            state: WriterState::Open,
+        }
+    }
+
+    /// The writer of this stream's branch, unless it has had one. `frame_bytes` is a multiple of 2 KiB.
+    pub fn branch(&mut self, frame_bytes: usize) -> Option<Self> {
+        let writer = Self::new(self.onion, self.sealer.branch()?);
+        Some(Self { opening_bytes: 0, frame_bytes, next_reply: Some(0), ..writer })
+    }
+
+    /// How many bytes of replies a branch's frame holds. Each reply has its length before it.
+    pub fn branch_room(frame_bytes: usize) -> usize {
+        frame_bytes - frame_overhead(false) - size_of::<u16>()
+    }
+
     /// Queues a reply, and returns the size of its encoding.
     pub fn write(&mut self, reply: &Reply) -> usize {
         let len = codec::encoded_len(reply);
@@ -257,8 +278,24 @@ impl ReplyWriter {
 
     fn frame_room(&self) -> usize {
         let frame_max =
-            if self.sent_bytes < self.opening_bytes { OPENING_FRAME_BYTES } else { REPLY_FRAME_BYTES_MAX };
-        frame_max - frame_overhead(self.sealer.is_first())
+            if self.sent_bytes < self.opening_bytes { OPENING_FRAME_BYTES } else { self.frame_bytes };
+        frame_max - self.overhead()
+    }
+
+    fn overhead(&self) -> usize {
+        frame_overhead(self.sealer.is_first()) + self.next_reply.map_or(0, |_| size_of::<u16>())
+    }
+
+    /// Moves `next_reply` past a frame of `used` bytes. Returns where in it the first reply begins, or its end.
+    fn pass_replies(&mut self, used: usize) -> Option<[u8; 2]> {
+        let (first, next) = (self.next_reply?.min(used), self.next_reply.as_mut()?);
+        while *next < used {
+            let (len, rest) =
+                codec::decode_prefix::<usize>(&self.pending[*next..]).expect("it was queued so");
+            *next = self.pending.len() - rest.len() + len;
+        }
+        *next -= used;
+        Some((first as u16).to_le_bytes())
     }
 
     /// The next frame to send, if there is one and credit for it.
@@ -276,15 +313,16 @@ impl ReplyWriter {
         let last = used == self.pending.len() && self.state == WriterState::Finishing;
         let prefix = used as u16 | if last { LAST_FLAG } else { 0 };
         // Padding and credit are reckoned on the frame as the guard sees it.
-        let len_at_guard = match padded_len(used + frame_overhead(first)) {
+        let len_at_guard = match padded_len(used + self.overhead()) {
             len if len <= COMMON_BYTES_MAX && !self.is_in_burst => len,
             len => len.next_multiple_of(OPENING_FRAME_BYTES),
         };
-        let version = self.map_version.to_le_bytes();
-        let spare = len_at_guard - used - frame_overhead(first);
+        let (start, version) = (self.pass_replies(used), self.map_version.to_le_bytes());
+        let spare = len_at_guard - used - self.overhead();
         let epoch = if version.len() + self.epoch.len() <= spare { &self.epoch[..] } else { &[] };
         let version = if version.len() <= spare { &version[..] } else { &[] };
-        let pieces = [&prefix.to_le_bytes(), &self.pending[..used], version, epoch];
+        let start = start.as_slice().as_flattened();
+        let pieces = [&prefix.to_le_bytes(), start, &self.pending[..used], version, epoch];
         let sealed = self.sealer.seal(pieces, len_at_guard - middle_overhead(first));
         self.sent_bytes += len_at_guard as u64;
         self.pending.drain(..used);

@@ -67,6 +67,12 @@ impl MiddleCircuit {
             .into()
     }
 
+    /// The middle's end of this stream's branch, unless it has had one.
+    pub fn branch(&mut self) -> Option<Self> {
+        self.unanswered = None;
+        Some(Self { sealer: self.sealer.branch()?, unanswered: None })
+    }
+
     /// A frame that tells the worker to wait, unless something has been said already. To the guard it looks like the empty
     /// page that opens a subscription. The stream then starts afresh, so that the member's frames keep their padded lengths.
     pub fn receipt(&mut self, random: &mut impl CryptoRng) -> Option<Bytes> {

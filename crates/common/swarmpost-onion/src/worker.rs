@@ -10,12 +10,12 @@ use swarmpost_wire::link::{Onion, Priority, Route};
 use swarmpost_wire::mail::{Reply, Request};
 use zeroize::Zeroizing;
 
-use crate::MiddleFailure;
 use crate::layer::{
     Cipher, Layer, LayerOpener, MEMBER_INFO, MIDDLE_INFO, OWNER_PURPOSE, Seed, TAG_BYTES, header_name,
 };
 use crate::member::{LAST_FLAG, OwnerProof, REPLY_BYTES_MAX, signed_bytes};
 use crate::middle::{FROM_MEMBER, RECEIPT, SWARM_OUT};
+use crate::{BranchReader, MiddleFailure};
 
 /// A node, and the key to seal its layer to.
 #[derive(Clone, Copy, Debug)]
@@ -122,12 +122,13 @@ pub fn seal_with(
     Ok((Onion { priority, twice: false, routes, payload: payload.into() }, ReplyReader::new(layers)))
 }
 
-/// Turns one onion's sealed frames back into replies.
+/// Turns one onion's sealed frames back into replies. The default has no route, and opens none.
+#[derive(Default)]
 pub struct ReplyReader {
     layers: Vec<Option<(Layer, Layer)>>,
     // Boxed: ciphers are large, and most readers are still waiting for a first frame.
     chosen: Option<Box<(LayerOpener, LayerOpener)>>,
-    pending: BytesMut,
+    pending: Pending,
     ended: bool,
     is_queued: bool,
     is_swarm_out: bool,
@@ -149,17 +150,7 @@ pub enum ReadError {
 
 impl ReplyReader {
     fn new(layers: Vec<Option<(Layer, Layer)>>) -> Self {
-        Self {
-            layers,
-            chosen: None,
-            pending: BytesMut::new(),
-            ended: false,
-            is_queued: false,
-            is_swarm_out: false,
-            map_version: 0,
-            epoch: [0; 4],
-            extras: Extras::default(),
-        }
+        Self { layers, ..Self::default() }
     }
 
     /// A reader for the same onion without its first `skipped` routes. Ask before the first frame is read.
@@ -195,17 +186,29 @@ impl ReplyReader {
         let prefix = u16::from_le_bytes(*prefix);
         let (bytes, padding) =
             rest.split_at_checked((prefix & !LAST_FLAG).into()).ok_or(ReadError::Damaged)?;
-        self.pending.extend_from_slice(bytes);
         self.map_version = version_in(padding);
         self.epoch =
             padding.get(size_of::<u64>()..).and_then(<[u8]>::first_chunk).copied().unwrap_or_default();
         self.ended = prefix & LAST_FLAG != 0;
-        self.take_whole_replies()
+        let mut replies = Vec::new();
+        for (reply, extras) in self.pending.add(bytes)? {
+            replies.push(reply);
+            if !extras.is_empty() {
+                self.extras = extras;
+            }
+        }
+        Ok(replies)
+    }
+
+    /// A reader for the stream's branch, once the member has been heard.
+    pub fn branch(&self) -> Option<BranchReader> {
+        let (middle, member) = self.chosen.as_deref()?;
+        Some(BranchReader::new(middle.branch()?, member.branch()?))
     }
 
     /// The start of the reply that the next frames will complete.
     pub fn unfinished(&self) -> &[u8] {
-        codec::decode_prefix::<usize>(&self.pending).map_or(&[], |(_, rest)| rest)
+        codec::decode_prefix::<usize>(&self.pending.0).map_or(&[], |(_, rest)| rest)
     }
 
     /// Whether the only frame so far is a receipt: the request is waiting its turn at the member.
@@ -237,25 +240,30 @@ impl ReplyReader {
     pub fn ended(&self) -> bool {
         self.ended
     }
+}
 
-    fn take_whole_replies(&mut self) -> Result<Vec<Reply>, ReadError> {
+/// The start of a reply whose rest is still to come.
+#[derive(Default)]
+pub(crate) struct Pending(BytesMut);
+
+impl Pending {
+    /// Returns the replies that `bytes` complete.
+    pub fn add(&mut self, bytes: &[u8]) -> Result<Vec<(Reply, Extras)>, ReadError> {
+        self.0.extend_from_slice(bytes);
         let mut replies = Vec::new();
-        while let Ok((len, rest)) = codec::decode_prefix::<usize>(&self.pending) {
+        while let Ok((len, rest)) = codec::decode_prefix::<usize>(&self.0) {
             let Some(encoded) = rest.get(..len) else { break };
             let (mut reply, extras) =
                 Extras::decode_after::<Reply>(encoded).map_err(|_| ReadError::Damaged)?;
             reply.date(&extras);
-            replies.push(reply);
-            if !extras.is_empty() {
-                self.extras = extras;
-            }
-            self.pending.advance(self.pending.len() - rest.len() + len);
+            replies.push((reply, extras));
+            self.0.advance(self.0.len() - rest.len() + len);
         }
-        if self.pending.is_empty() {
+        if self.0.is_empty() {
             // An idle subscription should not keep a backlog's buffer.
-            self.pending = BytesMut::new();
+            self.0 = BytesMut::new();
         }
-        if self.pending.len() > REPLY_BYTES_MAX { Err(ReadError::Damaged) } else { Ok(replies) }
+        if self.0.len() > REPLY_BYTES_MAX { Err(ReadError::Damaged) } else { Ok(replies) }
     }
 }
 

@@ -317,3 +317,45 @@ fn an_oversized_request_is_refused() {
     let sealed = seal(&send(PAYLOAD_BYTES_MAX), None, &[world.path], false, &mut world.random);
     assert_eq!(sealed.err(), Some(SealError::TooLarge));
 }
+
+/// Replies of many sizes, their frames on a branch, and its reader.
+fn branch() -> (Vec<Reply>, Vec<Bytes>, swarmpost_onion::BranchReader) {
+    let mut world = World::new();
+    let (onion, mut reader) = world.seal(&send(384), None);
+    let (mut middle, mut opened) = world.peel(&onion, 0).unwrap();
+    let (mut branch, writer) = (middle.branch().unwrap(), opened.writer.branch(2048).unwrap());
+    assert!(middle.branch().is_none() && opened.writer.branch(2048).is_none());
+    reader.read(0, &acknowledge(&mut middle, &mut opened)).unwrap();
+    let part = |index: u16| Reply::Part {
+        id: MessageId([1; 16]),
+        index,
+        body: Some(vec![7; [300, 1900, 5000, 40][usize::from(index) % 4]].into()),
+    };
+    let replies = Vec::from_iter((0..40).map(part));
+    opened.writer = writer;
+    replies.iter().for_each(|reply| _ = opened.writer.write(reply));
+    opened.writer.finish();
+    (replies, frames(&mut branch, &mut opened), reader.branch().unwrap())
+}
+
+#[test]
+fn any_run_of_a_branchs_frames_gives_its_replies_early_and_all_then_come_in_order() {
+    for first in 1..30 {
+        let (replies, frames, mut reader) = branch();
+        assert!(frames.iter().all(|frame| frame.len() == 2048));
+        let (picks, mut ahead, mut in_order) = (first..first + 6, Vec::new(), Vec::new());
+        for number in picks.clone().chain((0..frames.len()).filter(|number| !picks.contains(number))) {
+            let read = reader.read(number as u16, &frames[number], picks.contains(&number)).unwrap();
+            ahead.extend(read.ahead.into_iter().map(|(reply, _)| reply));
+            in_order.extend(read.in_order.into_iter().map(|(reply, _)| reply));
+        }
+        assert!(ahead.len() >= 3 && replies.windows(ahead.len()).any(|run| run == ahead), "from {first}");
+        assert_eq!(in_order, replies);
+    }
+}
+
+#[test]
+fn a_guard_cannot_pass_one_frame_of_a_branch_off_as_another() {
+    let (_, frames, mut reader) = branch();
+    assert!(matches!(reader.read(3, &frames[4], true), Err(ReadError::Damaged)));
+}

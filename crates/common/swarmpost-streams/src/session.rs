@@ -85,7 +85,7 @@ impl<C: Carrier> Session<C> {
         match command {
             Command::Open(StreamId(number), onion) => {
                 self.streams.insert(number + 1, Deframer::default());
-                // A backlog's slices leave in order, or the member would see which is to come down first.
+                // A backlog keeps the link busy, so it is asked for ahead of the groups that come after it.
                 let priority =
                     if onion.priority == Priority::Backlog { Priority::Group } else { onion.priority };
                 self.wire.outbox().push(number + 1, priority.into(), &onion, 0);

@@ -4,10 +4,12 @@
 
 use std::cmp::Ordering;
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use swarmpost_base::limits::BRANCH_FRAMES_MAX;
 use swarmpost_base::{NodeId, PublicKey, codec};
 use swarmpost_map::{Contact, Duty, Pass};
 
@@ -311,6 +313,48 @@ impl Onion {
     /// One with no route. A read guard keeps its stream open until something beyond it comes back, or a middle is lost.
     pub fn watch() -> Self {
         Self { priority: Priority::Newest, twice: false, routes: Vec::new(), payload: Bytes::new() }
+    }
+
+    /// One with no route, which the guard answers with the frames that it claims, in order.
+    pub fn claiming(claim: &Claim, priority: Priority) -> Self {
+        Self { priority, payload: codec::encode(claim).into(), ..Self::watch() }
+    }
+
+    /// What it claims, if it is one of those.
+    pub fn claim(&self) -> Option<Claim> {
+        let is_for_guard = self.routes.is_empty() && self.payload.len() <= Claim::BYTES_MAX;
+        is_for_guard.then(|| codec::decode(&self.payload).ok())?
+    }
+}
+
+/// What both ends of a link call an onion: the start of its payload. Each numbers its streams in its own way.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct OnionName(pub [u8; 6]);
+
+impl OnionName {
+    /// That of the onion with this payload.
+    pub fn of(payload: &[u8]) -> Self {
+        Self(payload.first_chunk().copied().unwrap_or_default())
+    }
+}
+
+/// Asks a guard for frames of the [branch](crate::peer::BackOf::Branch) that it holds. It gives each frame once.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claim {
+    /// The onion whose circuit has branched.
+    pub onion: OnionName,
+    /// Runs of the branch's frames, counted from 0, in rising order.
+    pub frames: Vec<Range<u16>>,
+}
+
+impl Claim {
+    const BYTES_MAX: usize = 2 * BRANCH_FRAMES_MAX + 16;
+
+    /// Whether it names some frames, in order, and none that cannot be.
+    pub fn is_valid(&self) -> bool {
+        self.frames.iter().all(|run| run.start < run.end)
+            && self.frames.is_sorted_by(|run, next| run.end <= next.start)
+            && self.frames.last().is_some_and(|run| usize::from(run.end) <= BRANCH_FRAMES_MAX)
     }
 }
 

@@ -11,7 +11,7 @@ use crate::keeping::Receipt;
 use crate::lock::Lock;
 use crate::record::{Known, Put, RecordId, RecordPage};
 
-/// In a fetch: asks for a [`Reply::Marks`] of any backlog that it leaves.
+/// In a fetch: asks for a [`Reply::Marks`] of any backlog that it leaves, and for that backlog on a branch of the circuit.
 pub const MARKED: Extra<Marked> = Extra::new(16);
 /// In a fetch for [`Span::Before`]: leaves out the items up to this number too. Pages then come as [`Reply::Unmarked`].
 pub const SKIP_THROUGH: Extra<u64> = Extra::new(17);
@@ -339,22 +339,20 @@ pub struct Marked {
     pub count: u16,
     /// Replaces that of [`Span::Latest`] if a backlog is left either way.
     pub behind_bytes: u32,
-    /// What a slice may come to as the guard sees it. It is taken as at least 16.
-    pub slice_kibibytes: u8,
+    /// The size of the branch's frames as the guard sees them: 2, 4, 8 or 16.
+    pub frame_kibibytes: u8,
 }
 
-/// The end of a backlog, cut into slices that can each be fetched apart. The cuts depend only on the items' sizes.
+/// The end of a backlog, which follows on a branch of the circuit. Its frames depend only on what the member holds.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Marks {
-    /// The number just before the first slice.
+    /// The number just before the first item.
     pub after: u64,
-    /// For each slice, the [`MessageId::mark`] of each item.
-    pub slices: Vec<Vec<[u8; 6]>>,
+    /// For each frame, the [`MessageId::mark`] of each item on the pages that begin in it.
+    pub frames: Vec<Vec<[u8; 6]>>,
 }
 
 impl Marks {
-    /// The most slices.
-    pub const SLICES_MAX: usize = 48;
     /// The most items in all.
     pub const ITEMS_MAX: u16 = 4096;
 }
@@ -364,26 +362,46 @@ impl Marks {
 pub struct Unmarked {
     /// Without its items.
     page: Page,
-    items: Vec<([u8; 10], ItemKind, Bytes)>,
+    /// The start of each ID, and for a head without parts its length in steps, if that fits. Otherwise 0.
+    items: Vec<([u8; 10], u8)>,
+    /// The kind and length of each of those others.
+    others: Vec<(ItemKind, usize)>,
+    /// End to end.
+    bodies: Bytes,
 }
 
 impl Unmarked {
+    const PLAIN: ItemKind = ItemKind::Head { parts: 0 };
+    /// Every [stored length](stored_len) is a multiple of this.
+    const STEP_BYTES: usize = 64;
+
     /// Takes the marks out.
     pub fn of(page: &Page) -> Self {
-        let start = |id: MessageId| *id.0.first_chunk().expect("an ID has 16 bytes");
-        let items = page.items.iter().map(|item| (start(item.id), item.kind, item.body.clone())).collect();
-        Self {
-            page: Page { items: Vec::new(), saved_at: Vec::new(), handed_over: Vec::new(), ..*page },
-            items,
+        let (mut items, mut others) = (Vec::with_capacity(page.items.len()), Vec::new());
+        let mut bodies = Vec::with_capacity(page.items.iter().map(|item| item.body.len()).sum());
+        for Item { id, kind, body } in &page.items {
+            let is_usual = *kind == Self::PLAIN && body.len() % Self::STEP_BYTES == 0;
+            let steps = u8::try_from(body.len() / Self::STEP_BYTES).ok().filter(|_| is_usual).unwrap_or(0);
+            items.push((*id.0.first_chunk().expect("an ID has 16 bytes"), steps));
+            others.extend((steps == 0).then_some((*kind, body.len())));
+            bodies.extend_from_slice(body);
         }
+        let page = Page { items: Vec::new(), saved_at: Vec::new(), handed_over: Vec::new(), ..*page };
+        Self { page, items, others, bodies: bodies.into() }
     }
 
     /// Puts them back, if `mark_of` knows each item's number.
     pub fn with_marks(&self, mark_of: impl Fn(u64) -> Option<[u8; 6]>) -> Option<Page> {
         let before = self.page.after.checked_add(self.page.gone())?;
-        let items = (1..).zip(&self.items).map(|(place, (start, kind, body))| {
+        let (mut others, mut bodies) = (self.others.iter(), self.bodies.clone());
+        let items = (1..).zip(&self.items).map(|(place, &(start, steps))| {
             let id = [&start[..], &mark_of(before.checked_add(place)?)?].concat().try_into().ok()?;
-            Some(Item { id: MessageId(id), kind: *kind, body: body.clone() })
+            let (kind, len) = if steps == 0 {
+                *others.next()?
+            } else {
+                (Self::PLAIN, usize::from(steps) * Self::STEP_BYTES)
+            };
+            (len <= bodies.len()).then(|| Item { id: MessageId(id), kind, body: bodies.split_to(len) })
         });
         Some(Page { items: items.collect::<Option<_>>()?, ..self.page.clone() })
     }
@@ -433,8 +451,8 @@ pub enum Reply {
     Found(Vec<Option<Found>>),
     /// For [`MARKED`]. It comes before the last page behind the newest, or is the only answer to [`Span::Before`].
     Marks(Marks),
-    /// A page of a slice.
-    Unmarked(Unmarked),
+    /// A page whose marks the reader has.
+    Unmarked(Box<Unmarked>),
 }
 
 impl Reply {
@@ -442,7 +460,7 @@ impl Reply {
     pub fn date(&mut self, extras: &swarmpost_base::Extras) {
         let (count, page) = match self {
             Self::Page(page) => (page.items.len(), page),
-            Self::Unmarked(Unmarked { page, items }) => (items.len(), page),
+            Self::Unmarked(unmarked) => (unmarked.items.len(), &mut unmarked.page),
             _ => return,
         };
         if let Some(steps) = extras.get(crate::dates::SAVED_AT).filter(|steps| steps.len() == count) {
@@ -657,6 +675,23 @@ impl From<RecordError> for Refusal {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_page_comes_back_whole_from_its_unmarked_form_unless_that_is_cut_short() {
+        let shapes = [(0, 256), (3, 960), (0, 0), (0, HEAD_BYTES_MAX), (0, 100), (0, 320)];
+        let items = (1..).zip(shapes).map(|(n, (parts, len))| Item {
+            id: MessageId([n; 16]),
+            kind: ItemKind::Head { parts },
+            body: vec![n; len].into(),
+        });
+        let page = Page { after: 10, expired: 2, items: items.collect(), ..Page::default() };
+        let mark_of = |number| Some([number as u8 - 12; 6]);
+        let unmarked: Unmarked = codec::decode(&codec::encode(&Unmarked::of(&page))).unwrap();
+        assert_eq!(unmarked.with_marks(mark_of), Some(page));
+        let short = Unmarked { bodies: unmarked.bodies.slice(1..), ..unmarked.clone() };
+        assert_eq!(short.with_marks(mark_of), None);
+        assert_eq!(Unmarked { others: Vec::new(), ..unmarked }.with_marks(mark_of), None);
+    }
 
     #[test]
     fn a_part_that_is_cut_short_gives_its_name_and_what_came() {

@@ -71,6 +71,7 @@ impl<P> FrameOf<P> {
                     BackOf::Reset => BackOf::Reset,
                     BackOf::Queued => BackOf::Queued,
                     BackOf::Busy => BackOf::Busy,
+                    BackOf::Branch => BackOf::Branch,
                 },
             ),
             Self::Ping => FrameOf::Ping,
@@ -110,6 +111,20 @@ pub enum Reach {
 /// One onion's passage over one link, numbered by the node nearer the worker.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct CircuitId(pub u64);
+
+impl CircuitId {
+    const BRANCH_BIT: u64 = 1 << 55;
+
+    /// That of this circuit's [branch](BackOf::Branch).
+    pub fn branch(self) -> Self {
+        Self(self.0 | Self::BRANCH_BIT)
+    }
+
+    /// That of the circuit which this one branches from, or else its own.
+    pub fn trunk(self) -> Self {
+        Self(self.0 & !Self::BRANCH_BIT)
+    }
+}
 
 /// A [`Forward`] within a [`FrameOf`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -152,4 +167,7 @@ pub enum BackOf<P> {
     Queued,
     /// From a member: it has dropped the onion unopened, for want of room or time.
     Busy,
+    /// Starts this circuit as the one [branch](CircuitId::branch) of another, with a window of its own. It brings a
+    /// backlog, which the guard holds until the worker [claims](crate::link::Claim) it. Either may outlast the other.
+    Branch,
 }

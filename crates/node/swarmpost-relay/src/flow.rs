@@ -2,6 +2,7 @@
 
 use swarmpost_base::limits::{CIRCUIT_WINDOW_BYTES, REPLY_FRAME_BYTES_MAX};
 use swarmpost_service::Context;
+use swarmpost_wire::link::OnionName;
 use swarmpost_wire::peer::Forward;
 
 use crate::circuits::{Leg, forward};
@@ -11,6 +12,7 @@ const CREDIT_STEP_BYTES: u32 = 32 * 1024;
 
 pub struct Flow {
     pub leg: Leg,
+    pub onion: OnionName,
     window_bytes: u32,
     pub queued_bytes: u32,
     /// Drained, but not yet given back as credit.
@@ -20,8 +22,15 @@ pub struct Flow {
 }
 
 impl Flow {
-    pub fn new(leg: Leg) -> Self {
-        Self { leg, window_bytes: CIRCUIT_WINDOW_BYTES, queued_bytes: 0, owed_bytes: 0, drained_bytes: 0 }
+    pub fn new(leg: Leg, onion: OnionName) -> Self {
+        Self {
+            leg,
+            onion,
+            window_bytes: CIRCUIT_WINDOW_BYTES,
+            queued_bytes: 0,
+            owed_bytes: 0,
+            drained_bytes: 0,
+        }
     }
 
     /// A member may finish the frame that uses up its credit, and a middle may add its own last word.

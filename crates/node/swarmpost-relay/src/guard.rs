@@ -1,14 +1,17 @@
 //! The first hop: passes each onion to a middle, fails over to its spare routes, and paces replies to the worker's link.
 
 mod asking;
+mod branches;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use bytes::Bytes;
 use swarmpost_base::limits::{PAYLOAD_BYTES_MAX, ROUTES_MAX};
 use swarmpost_base::{Moment, NodeId};
+use swarmpost_map::Duty;
 use swarmpost_service::{Action, Context, LinkAction};
-use swarmpost_wire::link::{Breakage, Down, LinkId, Onion, StreamId};
+use swarmpost_wire::link::{Breakage, Down, LinkId, Onion, OnionName, StreamId};
 use swarmpost_wire::peer::{Back, Forward, Reach};
 
 use crate::circuits::{Leg, forward, legs_with};
@@ -17,6 +20,7 @@ use crate::lines::{Lines, Rank};
 use crate::throttle::Throttle;
 use crate::{flow::Flow, links::Allowance, neighbours::Neighbours, peers::Peers, spare_timer::SpareTimer};
 use asking::Asking;
+use branches::Branches;
 
 /// A worker opens 512 at most, and some that it has given up may not have ended here.
 const STREAMS_PER_LINK_MAX: usize = 768;
@@ -36,6 +40,7 @@ pub struct Guard {
     loads: BTreeMap<LinkId, Load>,
     legs: BTreeMap<Leg, Attempt>,
     timers: BTreeSet<(Moment, StreamKey)>,
+    branches: Branches,
     lines: Lines,
     pub throttle: Throttle,
     neighbours: Neighbours,
@@ -75,6 +80,8 @@ struct Attempt {
 enum Stream {
     Asking(Asking),
     Flowing(Flow),
+    /// It waits for frames of a branch, and the transport has yet to take this many bytes of earlier ones.
+    Claiming(OnionName, u32),
     /// The last reply is with the transport, which has yet to take this many bytes.
     Ending(u32),
 }
@@ -83,7 +90,9 @@ impl Stream {
     fn queued_bytes(&self) -> u64 {
         match self {
             Self::Asking(_) => 0,
-            Self::Flowing(Flow { queued_bytes, .. }) | Self::Ending(queued_bytes) => (*queued_bytes).into(),
+            Self::Flowing(Flow { queued_bytes, .. })
+            | Self::Claiming(_, queued_bytes)
+            | Self::Ending(queued_bytes) => (*queued_bytes).into(),
         }
     }
 }
@@ -130,8 +139,21 @@ impl Guard {
     }
 
     pub fn on_back(&mut self, cx: &mut Context<'_>, peers: &mut Peers, leg: Leg, frame: Back) {
-        let Back::Reply { sealed, last } = frame else { return self.leg_failed(cx, peers, leg) };
-        let Some(&Attempt { stream: key, route, sent_at, place }) = self.legs.get(&leg) else { return };
+        let trunk = (leg.0, leg.1.trunk());
+        match frame {
+            Back::Branch if cx.network.roster.duty(leg.0) == Some(Duty::Middle) => {
+                let key = self.note_answer(cx, peers, trunk).map(|(key, _)| key);
+                self.open_branch(cx, key, (leg.0, leg.1.branch()));
+            }
+            Back::Reply { sealed, last } if leg == trunk => self.on_reply(cx, peers, leg, sealed, last),
+            Back::Reply { sealed, last } => self.hold(cx, leg, sealed, last),
+            Back::Reset | Back::Queued | Back::Busy | Back::Branch => self.leg_failed(cx, peers, leg),
+        }
+    }
+
+    /// Returns the leg's stream and route. If the stream was still asking, that route has won.
+    fn note_answer(&mut self, cx: &mut Context<'_>, peers: &mut Peers, leg: Leg) -> Option<(StreamKey, u8)> {
+        let &Attempt { stream: key, route, sent_at, place } = self.legs.get(&leg)?;
         if let Some(Stream::Asking(asking)) = self.streams.get_mut(&key) {
             self.spare_timer.observe(
                 asking.payload.len(),
@@ -144,9 +166,15 @@ impl Guard {
                 .for_each(|(_, number)| self.neighbours.note_answer(cx.now.moment, number));
             self.spare_debt = (self.spare_debt - 1).max(-self.neighbours.count().cast_signed());
             peers.note_reply(leg.0, place);
-            let asked = self.streams.insert(key, Stream::Flowing(Flow::new(leg))).expect("found above");
+            let flow = Flow::new(leg, OnionName::of(&asking.payload));
+            let asked = self.streams.insert(key, Stream::Flowing(flow)).expect("found above");
             self.release(cx, key, asked);
         }
+        Some((key, route))
+    }
+
+    fn on_reply(&mut self, cx: &mut Context<'_>, peers: &mut Peers, leg: Leg, sealed: Bytes, last: bool) {
+        let Some((key, route)) = self.note_answer(cx, peers, leg) else { return };
         let Some(stream) = self.streams.get_mut(&key) else { return };
         let Stream::Flowing(flow) = stream else { return };
         if !flow.allows(sealed.len()) {
@@ -168,6 +196,7 @@ impl Guard {
         match stream {
             Stream::Asking(_) => {}
             Stream::Flowing(flow) => flow.drain(cx, bytes),
+            Stream::Claiming(_, left) => *left -= bytes,
             Stream::Ending(left) => {
                 *left -= bytes;
                 if *left == 0 {
@@ -177,8 +206,16 @@ impl Guard {
         }
     }
 
+    /// The worker has given a stream up, and will not claim what it has not claimed of its branch.
+    pub fn cancel(&mut self, cx: &mut Context<'_>, key: StreamKey) {
+        if let Some(&Stream::Flowing(Flow { onion, .. })) = self.streams.get(&key) {
+            self.drop_if_never_claimed(cx, (key.0, onion));
+        }
+        self.forget(cx, key);
+    }
+
     /// Drops a stream without a word to the worker.
-    pub fn forget(&mut self, cx: &mut Context<'_>, key: StreamKey) {
+    fn forget(&mut self, cx: &mut Context<'_>, key: StreamKey) {
         if let Some(stream) = self.streams.remove(&key) {
             self.loads.entry(key.0).and_modify(|load| load.streams -= 1);
             self.release(cx, key, stream);
@@ -191,6 +228,7 @@ impl Guard {
         {
             self.forget(cx, key);
         }
+        self.drop_branches(cx, link);
         self.loads.remove(&link);
     }
 
@@ -201,7 +239,7 @@ impl Guard {
         node: NodeId,
         still_connected: bool,
     ) {
-        for leg in legs_with(&self.legs, node).collect::<Vec<_>>() {
+        for leg in self.legs_with(node).collect::<Vec<_>>() {
             self.leg_failed(cx, peers, leg);
             if still_connected {
                 forward(cx, leg, Forward::Close);
@@ -218,6 +256,7 @@ impl Guard {
         self.streams
             .iter()
             .for_each(|((link, _), stream)| *by_link.entry(*link).or_insert(0) += stream.queued_bytes());
+        self.branches.held_bytes().for_each(|(link, bytes)| *by_link.entry(link).or_insert(0) += bytes);
         let mut by_source = BTreeMap::new();
         by_link.iter().for_each(|(link, bytes)| *by_source.entry(link.source()).or_insert(0) += bytes);
         by_link
@@ -227,7 +266,11 @@ impl Guard {
     }
 
     pub fn uses(&self, node: NodeId) -> bool {
-        legs_with(&self.legs, node).next().is_some()
+        self.legs_with(node).next().is_some()
+    }
+
+    fn legs_with(&self, node: NodeId) -> impl Iterator<Item = Leg> {
+        legs_with(&self.legs, node).chain(legs_with(&self.branches.legs, node))
     }
 
     pub fn unanswered(&self) -> usize {
@@ -247,7 +290,9 @@ impl Guard {
     }
 
     fn leg_failed(&mut self, cx: &mut Context<'_>, peers: &mut Peers, leg: Leg) {
-        let Some(Attempt { stream: key, .. }) = self.legs.remove(&leg) else { return };
+        let Some(Attempt { stream: key, .. }) = self.legs.remove(&leg) else {
+            return self.end_branch(cx, leg);
+        };
         match self.streams.get_mut(&key) {
             Some(Stream::Asking(asking)) => {
                 asking.legs.retain(|&other| other != leg);
@@ -287,6 +332,7 @@ impl Guard {
                 &asking.legs[..]
             }
             Stream::Flowing(flow) => std::slice::from_ref(&flow.leg),
+            &Stream::Claiming(onion, _) => return self.withdraw(cx, (key.0, onion), key.1),
             Stream::Ending(_) => &[],
         };
         for &leg in legs {

@@ -64,6 +64,9 @@ impl Middle {
     }
 
     pub fn on_back(&mut self, cx: &mut Context<'_>, peers: &Peers, member: Leg, frame: Back) {
+        if frame == Back::Branch {
+            return self.branch(cx, member);
+        }
         if self.is_refusal_of_all(cx, peers, member, &frame)
             && let Some(circuit) = self.remove(member)
         {
@@ -80,7 +83,7 @@ impl Middle {
             },
             Back::Busy if circuit.is_hedge => return drop(self.remove(member)),
             Back::Busy => return self.fail(cx, member, MiddleFailure::MemberBusy),
-            Back::Reset => return self.fail(cx, member, MiddleFailure::Reset),
+            Back::Reset | Back::Branch => return self.fail(cx, member, MiddleFailure::Reset),
         };
         back(cx, circuit.guard, Back::Reply { sealed, last });
         circuit.is_hedge = false;
@@ -169,6 +172,27 @@ impl Middle {
             false => Forward::Open { header, payload, is_hedge: false },
         };
         forward(cx, member, open);
+    }
+
+    fn branch(&mut self, cx: &mut Context<'_>, member: Leg) {
+        if cx.network.roster.duty(cx.me) != Some(Duty::Middle) {
+            return;
+        }
+        let trunk = (member.0, member.1.trunk());
+        let branch = self.by_member.get_mut(&trunk).filter(|_| trunk != member).and_then(|circuit| {
+            circuit.is_hedge = false;
+            Some(((circuit.guard.0, circuit.guard.1.branch()), circuit.layer.branch()?))
+        });
+        let Some((guard, layer)) = branch.filter(|(guard, _)| !self.by_guard.contains_key(guard)) else {
+            return forward(cx, member, Forward::Close);
+        };
+        *self.counts_by_guard.entry(guard.0).or_default() += 1;
+        self.by_guard.insert(guard, member);
+        self.by_member.insert(member, Circuit { guard, layer: Box::new(layer), is_hedge: false });
+        back(cx, guard, Back::Branch);
+        if self.by_member.len() > self.circuits_max {
+            self.make_room(cx);
+        }
     }
 
     fn make_room(&mut self, cx: &mut Context<'_>) {

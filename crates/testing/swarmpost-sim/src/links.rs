@@ -3,9 +3,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use bytes::Bytes;
 use swarmpost_base::NodeId;
+use swarmpost_map::Duty;
 use swarmpost_service::{Event, LinkAction, LinkEvent};
 use swarmpost_wire::link::{Down, Hello, LinkId, Notice, StreamId};
+use swarmpost_wire::peer::{Back, PeerFrame};
 
 use crate::{Exchange, Worker, World, copies::Witness};
 
@@ -17,6 +20,8 @@ pub(crate) struct Links {
     pub sightings: Option<Vec<crate::Sighting>>,
     /// The relay that the network's DNS name leads to.
     pub named: Option<NodeId>,
+    /// Those of the frames that guards hold until they are claimed.
+    held: BTreeMap<Bytes, Witness>,
     open: BTreeMap<LinkId, Link>,
     last: u64,
 }
@@ -100,6 +105,15 @@ impl World {
         self.after(2 * self.layout.link_delay.end, echo);
     }
 
+    pub(crate) fn note_held_frame(&mut self, node: NodeId, event: &Event, witness: Option<&Witness>) {
+        if let Event::Peer(_, PeerFrame::Back(circuit, Back::Reply { sealed, .. })) = event
+            && *circuit != circuit.trunk()
+            && self.network().roster.duty(node) == Some(Duty::Read)
+        {
+            self.links.held.extend(witness.map(|witness| (sealed.clone(), witness.clone())));
+        }
+    }
+
     pub(crate) fn guard_acts(
         &mut self,
         guard: NodeId,
@@ -110,6 +124,10 @@ impl World {
         if self.liars.withholds(guard, &action) {
             return;
         }
+        let witness = match &action {
+            LinkAction::Down(_, Down::Reply { sealed, .. }) => self.links.held.remove(sealed).or(witness),
+            _ => witness,
+        };
         let Some((action, witness)) = self.radio_guard_acts(guard, link, action, witness) else { return };
         if let Some((worker, _)) = self.ends_of(link) {
             self.watch_reply(worker, guard, &action);

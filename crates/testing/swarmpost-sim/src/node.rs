@@ -311,6 +311,7 @@ impl World {
     }
 
     pub(crate) fn deliver(&mut self, id: NodeId, event: Event, witness: Option<Witness>) {
+        self.note_held_frame(id, &event, witness.as_ref());
         let Some(mut event) = self.past_liar(id, event) else { return };
         if let Event::Peer(peer, _) | Event::PeerUp(peer) | Event::PeerDown(peer) = &mut event {
             let Some(name) = self.name_for(id, *peer) else { return };

@@ -238,7 +238,7 @@ impl World {
         match &output {
             Output::Dial { .. } => radio.traffic.attempts += 1,
             Output::Open { onion, .. } => {
-                radio.traffic.onions += 1;
+                radio.traffic.onions += u32::from(onion.claim().is_none());
                 airwaves.senders.extend(onion.routes.first().map(|route| (route.header.clone(), worker)));
             }
             _ => {}
@@ -291,6 +291,14 @@ impl World {
                 return;
             }
             self.watch_request(worker, guard, &event);
+        }
+        // A guard can lose a claim as it can any request.
+        if let LinkEvent::Onion(_, onion) = &event
+            && onion.claim().is_some()
+            && let Some(&worker) = self.airwaves().guards.get(&guard).and_then(|it| it.workers.get(&link))
+            && self.radio(worker).keeps_onion.as_mut().is_some_and(|keeps| !keeps(guard, onion))
+        {
+            return;
         }
         self.deliver(guard, Event::Link(id, event), None);
     }

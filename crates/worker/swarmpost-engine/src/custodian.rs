@@ -43,6 +43,11 @@ impl Word {
         Self { mailbox: *mailbox, named: *checked, extras: reader.extras().clone(), epoch, map_version }
     }
 
+    /// That of a reply on a branch, whose trunk has said all else.
+    pub(crate) fn on_branch(mailbox: MailboxId, extras: Extras) -> Self {
+        Self { mailbox, named: None, extras, epoch: None, map_version: 0 }
+    }
+
     /// For all that the reply calls saved.
     pub(crate) fn stub(&self) -> Option<Stub> {
         self.extras.get(STUB)

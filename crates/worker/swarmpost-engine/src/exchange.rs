@@ -33,6 +33,10 @@ impl Exchange {
         self.stream.is_some()
     }
 
+    pub(crate) fn stream(&self) -> Option<StreamId> {
+        self.stream
+    }
+
     /// Whether a report is of the open request, and not of one that has been given up.
     pub(crate) fn awaits(&self, report: &Report) -> bool {
         self.stream == Some(report.stream)
@@ -70,7 +74,7 @@ impl Exchange {
         self.fail(network, now, &Failure::Silence, report.hops, report.is_read);
     }
 
-    /// Goes back to a request that was set aside, in place of any that is open.
+    /// Goes on with a request that was set aside or made elsewhere, in place of any that is open.
     pub(crate) fn resume(&mut self, network: &mut Network, stream: StreamId) {
         self.close(network);
         self.stream = Some(stream);
@@ -107,7 +111,7 @@ impl Exchange {
                     return Ok(None);
                 }
             },
-            News::Scrap { .. } => Failure::Unsettled,
+            News::Scrap { .. } | News::Frame(_) => Failure::Unsettled,
             News::Late => Failure::Silence,
             News::Ended { failure, .. } => failure,
         };

@@ -4,6 +4,7 @@
 //! Its pages are kept ahead until the cursor reaches them. If a gap is left, streams of lower priority fill it. So the
 //! guard sends every mailbox's newest mail, and live mail, before any backlog.
 
+mod claims;
 mod open;
 mod slices;
 mod stream;
@@ -11,7 +12,7 @@ mod stream;
 use std::time::Duration;
 
 use swarmpost_base::{Extras, MailboxId, Moment};
-use swarmpost_mail::{Event, Followed, Result, Tx};
+use swarmpost_mail::{Event, Followed, Result, Source, Tx};
 use swarmpost_wire::custody::{EPOCH_NAMES, FIRST_NEW, SHOWN_IN};
 use swarmpost_wire::link::{LinkId, Priority};
 use swarmpost_wire::mail::{Cursor, Fetch, MARKED, Page, ROUTINE, Range, Refusal, Reply, Span};
@@ -20,10 +21,11 @@ use self::open::Open;
 use self::slices::Slice;
 use self::stream::Stream;
 use crate::Receive;
+use crate::custodian::Word;
 use crate::cuts::Cuts;
 use crate::exchange::Heard;
 use crate::network::Network;
-use crate::requests::Report;
+use crate::requests::{News, Report};
 use crate::retry::{Failure, Retry, is_final};
 
 /// Each hop watches the next, but a subscription is still opened again after this much silence, in case one has only dropped it.
@@ -34,6 +36,8 @@ const OTHER_PROCESS_WAIT: Duration = Duration::from_secs(4);
 
 /// A shorter gap is not worth a round trip for its marks.
 const MARKED_ITEMS_MIN: u64 = 200;
+/// A link that is cut again and again must not spend all that it carries on marks.
+const MARKS_ASKED_MAX: u8 = 2;
 /// With this many of the newest in, the rest take about a round trip of a thin link.
 const NEWEST_NEARLY_IN: usize = 36;
 
@@ -50,6 +54,8 @@ pub(crate) struct Reading {
     slices: Vec<Slice>,
     /// Whether the present backlog's marks have come.
     is_marked: bool,
+    /// How often they have been asked for alone.
+    marks_asked: u8,
     /// Whether the front stream is past a gap, which the other is to fill.
     is_ahead: bool,
     /// Whether the front stream's run behind the newest, or a slice, begins at the cursor.
@@ -74,6 +80,7 @@ impl Reading {
             backlog: Stream::default(),
             slices: Vec::new(),
             is_marked: false,
+            marks_asked: 0,
             is_ahead: false,
             is_covered: false,
             left_at: None,
@@ -140,8 +147,8 @@ impl Reading {
     }
 
     pub(crate) fn close(&mut self, network: &mut Network) {
+        self.slices.drain(..).for_each(|slice| slice.close(network));
         self.streams().for_each(|stream| stream.close(network));
-        self.slices.clear();
         self.is_ahead = false;
     }
 
@@ -209,8 +216,8 @@ impl Reading {
 
     fn close_backlog(&mut self, network: &mut Network) {
         self.backlog.close(network);
-        self.slices.drain(..).for_each(|mut slice| slice.stream.close(network));
-        self.is_marked = false;
+        self.slices.drain(..).for_each(|slice| slice.close(network));
+        (self.is_marked, self.marks_asked) = (false, 0);
     }
 
     /// How far back the front stream has yet to reach.
@@ -278,7 +285,7 @@ impl Reading {
         };
         let is_void =
             |slice: &mut Slice| slice.through <= stored.cursor.number || slice.through >= ahead.last.number;
-        self.slices.extract_if(.., is_void).for_each(|mut slice| slice.stream.close(network));
+        self.slices.extract_if(.., is_void).for_each(|slice| slice.close(network));
         let is_due = self.gap_due_at().is_some_and(|at| at <= now);
         let coming = self.floor().into_iter().chain(self.slices.first().map(|slice| slice.after));
         let held = Range { after: coming.fold(ahead.first.after, u64::min), ..ahead.first };
@@ -286,7 +293,8 @@ impl Reading {
             self.is_covered = held.after <= stored.cursor.number;
         }
         if is_due && !self.is_covered {
-            let wants_marks = !self.is_marked && held.after - stored.cursor.number >= MARKED_ITEMS_MIN;
+            let is_long = held.after - stored.cursor.number >= MARKED_ITEMS_MIN;
+            let wants_marks = is_long && !self.is_marked && self.marks_asked < MARKS_ASKED_MAX;
             self.backlog.exchange.extras =
                 if wants_marks { slices::asking_for_marks(tx, network, &stored)? } else { Extras::default() };
             let fetch = Fetch {
@@ -295,7 +303,11 @@ impl Reading {
                 record: stored.record,
                 ..Fetch::default()
             };
-            self.backlog.ask(network, now, &stored, fetch, Priority::Backlog, true);
+            // Marks are short, and urgent mail waits for them.
+            let is_for_marks = self.backlog.exchange.extras.get(MARKED).is_some();
+            let priority = if is_for_marks { Priority::Group } else { Priority::Backlog };
+            self.backlog.ask(network, now, &stored, fetch, priority, true);
+            self.marks_asked += u8::from(wants_marks && self.backlog.exchange.is_open());
         }
         for slice in self.slices.iter_mut().filter(|slice| slice.stream.exchange.is_due(now)) {
             slice.ask(network, now, &stored, ahead.last);
@@ -326,13 +338,69 @@ impl Reading {
         Ok(!self.is_ahead)
     }
 
-    pub(crate) fn hear(
+    pub(crate) fn hear(&mut self, tx: &Tx, network: &mut Network, now: Moment, report: Report) -> Result<()> {
+        let is_its = |slice: &Slice| slice.claims.as_ref().is_some_and(|claims| claims.awaits(&report));
+        match self.slices.iter().position(is_its) {
+            Some(place) => self.hear_guard(tx, network, now, place, &report),
+            // A claim that has all its frames may end before the other has.
+            None if self
+                .slices
+                .iter()
+                .any(|it| it.claims.is_some() && it.stream.exchange.awaits(&report)) =>
+            {
+                Ok(())
+            }
+            None => self.hear_member(tx, network, now, report),
+        }
+    }
+
+    /// Shows the pages that a slice's claims bring out of turn, and takes the others as if a member had sent them.
+    fn hear_guard(
         &mut self,
         tx: &Tx,
         network: &mut Network,
         now: Moment,
-        mut report: Report,
+        place: usize,
+        report: &Report,
     ) -> Result<()> {
+        let (mailbox, slice) = (self.mailbox, &mut self.slices[place]);
+        let Some((claims, stream)) = slice.claims.as_mut().zip(slice.stream.exchange.stream()) else {
+            return Ok(());
+        };
+        let heard = claims.hear(network, now, report);
+        let (lacks_picks, through) = (claims.lacks_picks(), slice.through);
+        let mut failure = heard.as_ref().err().cloned().or(claims.is_done().then_some(Failure::Unsettled));
+        let replies = heard.unwrap_or_default();
+        for page in replies.ahead.iter().filter_map(|(reply, _)| slice.page_of(reply)) {
+            tx.incoming().by(Source::Backlog).show_ahead(&mailbox, &page)?;
+        }
+        let as_member = |news| Report { stream, news, branch: None, ..*report };
+        for (reply, extras) in replies.in_order {
+            // A refusal may be of the branch alone, so a request of the slice's own must confirm it.
+            if !matches!(reply, Reply::Unmarked(_)) {
+                failure = Some(Failure::Unsettled);
+                break;
+            }
+            let news = News::Reply { reply, alone: true, word: Word::on_branch(mailbox, extras) };
+            self.hear_member(tx, network, now, as_member(news))?;
+        }
+        if let Some(failure) = failure {
+            self.hear_member(tx, network, now, as_member(News::Ended { failure }))?;
+        }
+        let has_failed = |slice: &Slice| slice.through == through && !slice.stream.exchange.is_open();
+        match self.slices.iter().position(has_failed) {
+            // Only another branch can bring urgent mail first. For a group, asking for one would show that it has some.
+            Some(place) if lacks_picks && !self.shared => {
+                self.slices.remove(place).close(network);
+                (self.is_marked, self.is_covered) = (false, false);
+            }
+            Some(place) => self.slices[place].end_claims(network),
+            None => {}
+        }
+        Ok(())
+    }
+
+    fn hear_member(&mut self, tx: &Tx, network: &mut Network, now: Moment, mut report: Report) -> Result<()> {
         self.front.hear_of_late(network, &report);
         if self.shared {
             self.front.look_elsewhere(&report);
@@ -355,11 +423,12 @@ impl Reading {
         let (started, mut passed, mut taken) = (report.started, Vec::new(), None);
         let wants_marks = stream.exchange.extras.get(MARKED).is_some();
         let told = report.word().map(|word| word.extras.clone()).unwrap_or_default();
+        let branch = report.branch.take();
         let failure = stream.exchange.hear(network, now, report, |reply| {
             let page = match reply {
                 Reply::Page(page) if open.is_answered_by(&page) => page,
                 Reply::Record(page) => return open.take_record(tx, &mailbox, *page),
-                Reply::Marks(marks) if wants_marks => return open.take_marks(tx, &mailbox, &marks),
+                Reply::Marks(marks) if wants_marks => return open.take_marks(tx, &mailbox, marks, branch),
                 _ => return Ok(Heard::Wrong),
             };
             let keeps = match open.is_behind(&page) || slice.is_some() {
@@ -394,27 +463,25 @@ impl Reading {
             open.resting_since = Some(now);
             stream.exchange.rest(network);
         }
-        let is_marks_alone = !is_front && open.slices.is_some();
-        let slices = open.slices.take_if(|_| taken.is_some() || is_marks_alone);
+        let is_marks_alone = !is_front && open.has_marks;
+        let new = open.slice.take_if(|_| taken.is_some() || is_marks_alone);
+        self.is_marked |= is_marks_alone || new.is_some();
         let (position, mut open) = (open.fetch.cursor.number, Some(open));
         stream.open = open.take_if(|_| is_open);
         if let Some(place) = slice.filter(|_| taken.is_some()) {
             self.slices[place].after = position;
-            self.slices.retain(|slice| slice.after < slice.through);
+            self.slices.extract_if(.., |slice| slice.after >= slice.through).for_each(|it| it.close(network));
         }
-        if let Some(mut slices) = slices {
+        if let Some(new) = new {
             // A later poll's marks also cover what has been asked for since the first's.
             let asked_to = match self.backlog.open.as_ref().map(|open| open.fetch.span) {
                 Some(Span::Before(held)) if is_front => held.after,
                 _ => 0,
             };
-            slices.retain(|new| {
-                new.after >= asked_to
-                    && self.slices.iter().all(|old| old.through <= new.after || new.through <= old.after)
-            });
-            self.slices.extend(slices);
-            self.slices.sort_by_key(|slice| slice.after);
-            self.is_marked = true;
+            let is_clear = |old: &Slice| old.through <= new.after || new.through <= old.after;
+            if new.after >= asked_to && self.slices.iter().all(is_clear) {
+                self.slices.insert(self.slices.partition_point(|old| old.after < new.after), *new);
+            }
         }
         match taken {
             Some((end, is_kept, is_behind)) => {

@@ -6,10 +6,11 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use bytes::Bytes;
 use swarmpost_base::{MailboxId, MessageId, Moment, NodeId, ShardId};
 use swarmpost_map::EpochName;
-use swarmpost_onion::{MiddleFailure, ReadError, ReplyReader};
-use swarmpost_wire::link::{Breakage, Down, Priority, StreamId};
+use swarmpost_onion::{BranchReader, MiddleFailure, ReadError, ReplyReader};
+use swarmpost_wire::link::{Breakage, Down, OnionName, Priority, StreamId};
 use swarmpost_wire::mail::Reply;
 use swarmpost_wire::peer::QUEUE_WAIT_MAX;
 
@@ -34,6 +35,8 @@ const READ_WAIT_MIN: Duration = Duration::from_secs(1);
 const LATE_GRACE: Duration = Duration::from_secs(5);
 /// A guard announces a longer wait only for an onion that it holds back.
 const UNHELD_WAIT_MAX: Duration = Duration::from_millis(2500);
+/// For how many round trips later streams may pass a claim.
+const CLAIM_RESENDS: u32 = 6;
 /// How long a read stands in a member's queue before its owner is told.
 const QUEUE_PATIENCE: Duration = Duration::from_millis(1500);
 
@@ -55,7 +58,18 @@ pub(crate) struct Report {
     /// The middle and member of the route that answered, or else of the first.
     pub hops: [NodeId; 2],
     pub is_read: bool,
+    /// Whether the guard has said anything of it.
+    pub has_word: bool,
     pub news: News,
+    /// With a backlog's marks.
+    pub branch: Option<Box<Branch>>,
+}
+
+/// A backlog that a guard holds.
+pub(crate) struct Branch {
+    pub onion: OnionName,
+    pub hops: [NodeId; 2],
+    pub reader: BranchReader,
 }
 
 impl Report {
@@ -71,6 +85,8 @@ pub(crate) enum News {
     Reply { reply: Reply, alone: bool, word: Word },
     /// The start of a part, whose rest is on its way.
     Scrap { id: MessageId, index: u16, body: Vec<u8> },
+    /// The next frame of a claim, still sealed.
+    Frame(Bytes),
     /// The member has had the read in its queue for a while. This is said once.
     Queued,
     /// The timer has run out. An answer may still come.
@@ -88,6 +104,9 @@ pub(crate) struct Request {
     pub is_read: bool,
     /// Whether its answer begins with a short frame. A group's then passes the later frames of all other groups.
     pub opens_short: bool,
+    /// Whether the guard answers it from a [`Branch`]. It then has that one's route, and no use for a reader.
+    pub is_claim: bool,
+    pub name: OnionName,
     pub priority: Priority,
     pub bytes: usize,
     pub routes: Vec<[NodeId; 2]>,
@@ -187,8 +206,8 @@ impl Requests {
             && self.unsent_requests().next().is_none();
         let is_lone = is_idle && is_first_try && !request.is_read && request.bytes <= PACKET_PAYLOAD_BYTES;
         let (stage, clock) = if is_lone { (Stage::Asked, now + link.rtt) } else { (Stage::Unsent, now) };
-        let awaits_receipt =
-            (is_lone || request.is_read && is_first_try && !link.tcp) && request.routes.len() > 1;
+        let has_receipt = request.routes.len() > 1 || request.is_claim;
+        let awaits_receipt = (is_lone || request.is_read && is_first_try && !link.tcp) && has_receipt;
         self.flights.insert(
             stream,
             Flight {
@@ -316,6 +335,10 @@ impl Requests {
                 self.reports.push_back(flight.report(stream, News::Spare));
                 return None;
             }
+            Down::Broken(_) if flight.request.is_claim => {
+                self.end(stream, Failure::Unsettled);
+                return None;
+            }
             Down::Broken(breakage) => {
                 let failure = match breakage {
                     Breakage::NoRoute | Breakage::Lost => Failure::Middle,
@@ -335,6 +358,13 @@ impl Requests {
         };
 
         let first = !matches!(flight.stage, Stage::Flowing | Stage::Resting);
+        if flight.request.is_claim {
+            let bytes = sealed.len();
+            link.note_middle_heard(now, bytes);
+            self.reports.push_back(flight.report(stream, News::Frame(sealed)));
+            self.note_frame(now, stream, bytes, last);
+            return None;
+        }
         if first {
             flight.route = usize::from(route).min(flight.request.routes.len() - 1);
         }
@@ -381,9 +411,8 @@ impl Requests {
             }
             return None;
         }
-        let (Request { is_read, priority, bytes, mailbox, started, .. }, alone) =
+        let (&Request { is_read, ref bytes, ref mailbox, ref started, .. }, alone) =
             (&flight.request, flight.spares == 0);
-        let (is_read, priority) = (*is_read, *priority);
         let answered =
             Answered { mailbox: *mailbox, hops: flight.request.routes[flight.route], started: *started };
         let timely =
@@ -391,28 +420,41 @@ impl Requests {
         if timely && was_delivered && matches!(flight.stage, Stage::Asked | Stage::Late) {
             self.timers[usize::from(is_read)].observe(now - flight.clock);
         }
-        (flight.stage, flight.clock, flight.overtaken) = (Stage::Flowing, now, None);
-        flight.excuse.trickle_bytes = 0;
         self.reports.extend(replies.into_iter().map(|reply| {
-            flight.report(stream, News::Reply { reply, alone, word: Word::of(&flight.request) })
+            let branch = if matches!(reply, Reply::Marks(_)) { flight.branch() } else { None };
+            let news = News::Reply { reply, alone, word: Word::of(&flight.request) };
+            let (owner, report) = flight.report(stream, news);
+            (owner, Report { branch, ..report })
         }));
         if let Some((id, index, body)) = Reply::part_so_far(flight.request.reader.unfinished()) {
             self.reports.push_back(flight.report(stream, News::Scrap { id, index, body: body.to_vec() }));
         }
-        let is_pushed = flight.has_rested;
+        self.note_frame(now, stream, sealed.len(), last);
+        first.then_some(answered)
+    }
+
+    /// Sets the timers by a frame of so many bytes: its stream's, and those of the streams that it has passed or held up.
+    fn note_frame(&mut self, now: Moment, stream: StreamId, bytes: usize, last: bool) {
+        let Some(flight) = self.flights.get_mut(&stream) else { return };
+        let first = !matches!(flight.stage, Stage::Flowing | Stage::Resting);
+        (flight.stage, flight.clock, flight.overtaken) = (Stage::Flowing, now, None);
+        flight.excuse.trickle_bytes = 0;
+        let (Request { priority, started, is_claim, .. }, is_pushed) = (&flight.request, flight.has_rested);
+        let (priority, started, is_lone) = (*priority, *started, first && last);
+        // A claim's frames are short, and yet leave all together.
+        let is_run = *is_claim && !is_lone;
         // Waiting mail in several frames fills the link, however short those are. A routine poll has one route.
-        let is_bulk =
-            !(first && last) && sealed.len() > PACKET_PAYLOAD_BYTES && flight.request.routes.len() > 1;
+        let is_bulk = !is_lone && bytes > PACKET_PAYLOAD_BYTES && flight.request.routes.len() > 1;
         if last {
             self.end(stream, Failure::Unsettled);
         }
-        if sealed.len() > PASSING_BYTES {
+        if bytes > PASSING_BYTES || is_run {
             self.note_overtaking(now, |other, it| {
                 is_served_before((it.request.priority, other), (priority, stream))
             });
         }
         let is_later_frame =
-            priority == Priority::Group && !first && !is_pushed && sealed.len() > PACKET_PAYLOAD_BYTES;
+            priority == Priority::Group && !first && !is_pushed && bytes > PACKET_PAYLOAD_BYTES;
         let is_passed = |it: &Flight| is_later_frame && it.request.opens_short && it.stage == Stage::Asked;
         self.note_overtaking(now, |_, it| is_passed(it));
         for (&later, other) in self.flights.iter_mut().filter(|(other, _)| **other != stream) {
@@ -421,15 +463,14 @@ impl Requests {
                 && !is_served_before((other.request.priority, later), (priority, stream))
             {
                 other.behind_at = now;
-                other.is_in_line |= sealed.len() > PACKET_PAYLOAD_BYTES && !other.is_held;
+                other.is_in_line |= bytes > PACKET_PAYLOAD_BYTES && !other.is_held;
             }
-            let is_small = sealed.len() < SMALL_BYTES && !(is_bulk && priority <= other.request.priority);
-            let is_trickle = is_pushed || (is_small && answered.started > other.clock);
+            let is_small = bytes < SMALL_BYTES && !is_run && !(is_bulk && priority <= other.request.priority);
+            let is_trickle = is_pushed || (is_small && started > other.clock);
             if is_trickle && matches!(other.stage, Stage::Asked | Stage::Flowing) {
-                other.excuse.trickle_bytes += sealed.len() as u64;
+                other.excuse.trickle_bytes += bytes as u64;
             }
         }
-        first.then_some(answered)
     }
 
     /// Gives reads more time for what the link has brought, unless most of that was a trickle.
@@ -505,7 +546,13 @@ fn is_served_before(one: (Priority, StreamId), other: (Priority, StreamId)) -> b
 impl Flight {
     fn report(&self, stream: StreamId, news: News) -> (Owner, Report) {
         let Request { owner, started, routes, is_read, .. } = &self.request;
-        (*owner, Report { stream, started: *started, hops: routes[self.route], is_read: *is_read, news })
+        let (started, hops, is_read, has_word) = (*started, routes[self.route], *is_read, self.has_word);
+        (*owner, Report { stream, started, hops, is_read, has_word, news, branch: None })
+    }
+
+    fn branch(&self) -> Option<Box<Branch>> {
+        let Request { name, routes, reader, .. } = &self.request;
+        Some(Box::new(Branch { onion: *name, hops: routes[self.route], reader: reader.branch()? }))
     }
 
     fn least_wait(&self, link: &Link, least: Duration) -> Duration {
@@ -523,7 +570,12 @@ impl Flight {
         let is_first = priority <= Priority::Newest;
         // Asking again would throw away all of the answer that the device has yet to look at.
         let clock = if is_read && !is_first { clock.max(link.lagged_at) } else { clock };
-        let resent = if is_first { queued } else { 2 * queued };
+        let resent = match () {
+            // The guard has its frames, so nothing can be amiss but packets that are lost again and again.
+            () if self.request.is_claim => CLAIM_RESENDS * queued,
+            () if is_first => queued,
+            () => 2 * queued,
+        };
         // Another's receipt may wait behind all that is ahead of its answer.
         let is_receipt_due =
             self.awaits_receipt && self.delivered && link.spoke && (is_first || queued.is_zero());
@@ -549,7 +601,9 @@ impl Flight {
             Stage::Asked if self.awaits_receipt && self.delivered && link.spoke => {
                 Some(clock + self.least_wait(link, PROBE_GAP) + 2 * queued)
             }
-            Stage::Asked if is_first && link.has_statistics() && !self.awaits_receipt => {
+            Stage::Asked
+                if is_first && !self.request.is_claim && link.has_statistics() && !self.awaits_receipt =>
+            {
                 Some(clock.max(self.behind_at) + wait + queued)
             }
             // A lost packet of its own would have come again by then.

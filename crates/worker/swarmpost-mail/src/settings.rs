@@ -98,7 +98,9 @@ impl Tx<'_> {
             failed: self.db.messages().failed_count()?,
             upload_parts,
             new: self.db.messages().unshown_count()?,
-            waiting: sum(|mailbox| mailbox.waiting),
+            waiting: mailboxes
+                .iter()
+                .try_fold(0, |all, it| self.unseen(it).map(|more| more.saturating_add(all)))?,
             downloads,
             download_bytes,
             held,

@@ -9,6 +9,7 @@ use swarmpost_wire::mail::{Lane, Page, ROOM, Reply};
 use super::source::Source;
 
 /// What one stream's reader knows.
+#[derive(Clone)]
 pub struct Fork {
     /// `None` for a reader that cannot read extras.
     latest: Option<EpochName>,

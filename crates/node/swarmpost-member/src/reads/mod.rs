@@ -140,17 +140,7 @@ impl Reads {
             self.audiences.entry(shard).or_default().followers.insert((mailbox, key));
             self.newly_followed.push((shard, topic(&mailbox)));
         }
-        let stream = Stream {
-            asked_at: circuit.arrived,
-            circuit,
-            shard,
-            mailbox,
-            reader: Some(reader),
-            ready: false,
-            awaiting_freshness_since: None,
-            blocked_since: None,
-            awaits_disk: false,
-        };
+        let stream = Stream::new(circuit, shard, mailbox, reader);
         if stream.reader.as_ref().is_some_and(Reader::follows) {
             self.following.insert((stream.asked_at, key));
         }
@@ -274,9 +264,11 @@ impl Reads {
     ) -> usize {
         let Some(stream) = self.streams.get_mut(&key) else { return 0 };
         (stream.ready, stream.awaits_disk) = (false, false);
-        let mut bytes = 0;
+        let (mut bytes, mut branch) = (0, None);
         while stream.reader.is_some() && stream.circuit.writer.has_room() {
-            match stream.next(cx, shards, &mut self.cache, may_read && bytes == 0) {
+            let next = stream.next(cx, shards, &mut self.cache, may_read && bytes == 0);
+            branch = branch.or_else(|| stream.branch(cx));
+            match next {
                 Next::More(reply) => bytes += stream.write(totals, &reply),
                 Next::EndOfFrame(reply) => {
                     bytes += stream.write(totals, &reply);
@@ -304,6 +296,12 @@ impl Reads {
             }
         }
         self.transmit(cx, key);
+        if let Some(branch) = branch {
+            let key = branch.circuit.key;
+            self.remove(key);
+            self.streams.insert(key, branch);
+            self.wake(key);
+        }
         bytes
     }
 

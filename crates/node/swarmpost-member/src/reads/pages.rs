@@ -5,11 +5,12 @@ use std::{collections::VecDeque, ops::Range, time::Duration};
 use swarmpost_base::Extras;
 use swarmpost_replica::Freshness;
 use swarmpost_wire::mail::{
-    Cursor, Fetch, Lane, MARKED, Marked, Page, ROUTINE, Refusal, Reply, SKIP_THROUGH, Span, Tag,
+    self, Cursor, Fetch, Lane, MARKED, Marked, Page, ROUTINE, Refusal, Reply, SKIP_THROUGH, Span, Tag,
 };
 
+use super::fork::Fork;
 use super::jobs::Want;
-use super::marking::Marking;
+use super::marking::{Branch, Marking};
 use super::source::{Source, Stored};
 use super::task::{Failure, Next};
 use crate::ledger::Slot;
@@ -36,9 +37,14 @@ pub struct Pages {
     generation: Option<Generation>,
     /// The newest items and then those behind them, as the numbers just before each. They go before any later mail.
     runs: VecDeque<Range<u64>>,
-    marked: Option<Marked>,
+    marked: Option<(Marked, Fork)>,
     /// Until the marks have gone.
-    marking: Option<Marking>,
+    marking: Option<Box<Marking>>,
+    /// What they stand for, until its stream is made.
+    pub branch: Option<Box<Branch>>,
+    page_bytes: u32,
+    /// Whether its pages are only measured.
+    is_trial: bool,
     skip_through: u64,
     /// Whether this copy has been shown to hold all that was committed when the reader asked.
     is_proven: bool,
@@ -61,8 +67,11 @@ impl Pages {
             fetch,
             generation: None,
             runs: VecDeque::new(),
-            marked: extras.get(MARKED),
+            marked: extras.get(MARKED).map(|marked| (marked, Fork::new(extras))),
             marking: None,
+            branch: None,
+            page_bytes: PAGE_BYTES,
+            is_trial: false,
             skip_through: extras.get(SKIP_THROUGH).unwrap_or(0),
             is_proven: false,
             is_start_proven: false,
@@ -71,6 +80,18 @@ impl Pages {
             at_end: false,
             subscribed: false,
         }
+    }
+
+    /// The items after these numbers, for a stream whose trunk has checked the history and had its proof.
+    pub fn of_branch(items: Range<u64>, page_bytes: u32, generation: Generation) -> Self {
+        let span = Span::Before(mail::Range { after: items.end, through: Cursor::untagged(items.end + 1) });
+        let fetch = Fetch { cursor: Cursor::untagged(items.start), span, ..Fetch::default() };
+        let (page_bytes, pages) = (page_bytes.min(PAGE_BYTES), Self::new(fetch, &Extras::default()));
+        Self { generation: Some(generation), page_bytes, is_proven: true, ..pages }
+    }
+
+    pub fn for_trial(self) -> Self {
+        Self { is_trial: true, ..self }
     }
 
     pub fn next(&mut self, source: &mut Source<'_>) -> Result<Next, Failure> {
@@ -100,12 +121,12 @@ impl Pages {
             None => return source.once_certain(Next::Last(Reply::Declined(Refusal::Diverged))),
         }
         if let Some(marking) = self.marking.as_mut().filter(|_| self.runs.len() <= 1) {
-            let marks = Reply::Marks(marking.gather(source)?);
+            let (marks, branch) = marking.gather(source)?;
             if !self.is_proven && !self.is_start_proven {
                 return Ok(Next::AwaitFreshness);
             }
-            self.marking = None;
-            return Ok(if self.runs.is_empty() { Next::Last } else { Next::More }(marks));
+            (self.marking, self.branch) = (None, branch.map(Box::new));
+            return Ok(if self.runs.is_empty() { Next::Last } else { Next::More }(Reply::Marks(marks)));
         }
         let (cursor, is_in_run) = (self.fetch.cursor, !self.runs.is_empty());
         let (after, through) = match (self.runs.front(), self.fetch.span) {
@@ -127,7 +148,7 @@ impl Pages {
         // The first page lets the reader ask for the backlog. Nobody waits for the oldest run.
         let is_awaited =
             after > cursor.number || is_in_run && (after == cursor.number || self.runs.len() > 1);
-        let page_bytes = if is_awaited { FIRST_FRAME_BYTES } else { PAGE_BYTES };
+        let page_bytes = if is_awaited { FIRST_FRAME_BYTES } else { self.page_bytes };
         let slots = slots(source, gone_through..wanted_through, page_bytes)?;
         let stored =
             Vec::from_iter(slots.iter().map(|&(number, slot)| Stored::in_slot(Lane::Main, number, slot)));
@@ -163,7 +184,7 @@ impl Pages {
         let seconds = |time: Duration| time.as_secs().try_into().unwrap_or(u32::MAX);
         let passed = if next == cursor.number { cursor.tag } else { Tag::default() };
         let dropped_through = dropped.clamp(after, gone_through);
-        stored.iter().for_each(|item| source.note_sent(item));
+        stored.iter().filter(|_| !self.is_trial).for_each(|item| source.note_sent(item));
         let page = Page {
             after,
             dropped: dropped_through - after,
@@ -230,8 +251,8 @@ impl Pages {
                     self.fetch.cursor = Cursor::untagged(self.skip_through);
                 }
                 let backlog = gone.max(self.fetch.cursor.number)..held.after;
-                let marked = self.marked.filter(|_| !backlog.is_empty());
-                self.marking = marked.map(|marked| Marking::new(backlog, marked));
+                let marked = self.marked.take().filter(|_| !backlog.is_empty());
+                self.marking = marked.map(|(marked, fork)| Marking::new(backlog, marked, fork).into());
                 return Ok(());
             }
         };
@@ -274,13 +295,13 @@ impl Pages {
             Ok::<_, Failure>((nearest, floor))
         };
         let (mut nearest, mut floor) = reach(behind_bytes)?;
-        if let Some(marked) = self.marked.filter(|_| floor > bottom) {
+        if let Some((marked, fork)) = self.marked.clone().filter(|_| floor > bottom) {
             (nearest, floor) = reach(marked.behind_bytes.min(behind_bytes))?;
             // Marks go before the last run, which must not be that of many newest.
             if count > 1 && floor == older {
                 (nearest, floor) = (older - 1, older - 1);
             }
-            self.marking = (floor > bottom).then(|| Marking::new(bottom..floor, marked));
+            self.marking = (floor > bottom).then(|| Marking::new(bottom..floor, marked, fork).into());
         }
         // What is gone is not worth a request of its own.
         let [nearest, floor] =

@@ -8,6 +8,7 @@ use swarmpost_wire::mail::{Fetch, Op, Refusal, Reply, SKIP_THROUGH, Span};
 use swarmpost_wire::record::TURNS;
 
 use super::fork::Fork;
+use super::marking::Branch;
 use super::source::Source;
 use super::task::{Failure, Next, Task};
 use crate::checked::{CheckedRequest, record_wanted};
@@ -44,6 +45,17 @@ impl Reader {
             _ => is_slice.then_some(0),
         };
         Self { is_slice, opening_bytes, fork: Fork::new(&unchecked.extras), unchecked, state: State::New }
+    }
+
+    /// The reader of the backlog whose marks have just been given, and the size of its frames.
+    pub fn take_branch(&mut self) -> Option<(Self, usize)> {
+        let State::Reading(signer, Task::Pages(pages)) = &mut self.state else { return None };
+        let Branch { pages, frame_bytes } = *pages.branch.take()?;
+        // It follows nothing and is sent no record. If the read key changes, no signature fits this, and it ends.
+        let mut unchecked = self.unchecked.clone();
+        unchecked.request.op = Op::Fetch(Fetch::default());
+        let state = State::Reading(*signer, Task::Pages(pages.into()));
+        Some((Self { is_slice: true, opening_bytes: None, state, ..Self::new(unchecked) }, frame_bytes))
     }
 
     pub fn follows(&self) -> bool {

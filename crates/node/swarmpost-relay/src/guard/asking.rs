@@ -140,7 +140,8 @@ impl Guard {
         {
             self.start(cx, peers, key);
         }
-        self.timers.first().map_or(NEVER, |&(at, _)| at).min(self.throttle.next_expiry())
+        let wake = self.timers.first().map_or(NEVER, |&(at, _)| at);
+        wake.min(self.throttle.next_expiry()).min(self.expire_branches(cx))
     }
 
     fn take_first(&mut self, gate: Gate) -> Option<StreamKey> {

@@ -1,5 +1,6 @@
 //! One relay, driven event by event. Nodes 1 to 5 store mail, and 6 to 9 relay. The others have the duty that this one needs of them.
 
+mod branches;
 mod crowded_fleet;
 mod roll_calls;
 mod storms;

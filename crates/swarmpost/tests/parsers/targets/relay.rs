@@ -11,7 +11,7 @@ use swarmpost_map::{Duty, testing::TestNetwork};
 use swarmpost_onion::Keyring;
 use swarmpost_relay::Relay;
 use swarmpost_service::{Action, Context, Event, JobId, LinkEvent, Role};
-use swarmpost_wire::link::{Hello, LinkId, Onion, Priority, Route, StreamId};
+use swarmpost_wire::link::{Claim, Hello, LinkId, Onion, OnionName, Priority, Route, StreamId};
 use swarmpost_wire::peer::{Back, CircuitId, Forward, PeerFrame};
 
 use super::{Target, script, steps};
@@ -69,10 +69,15 @@ impl Target for RelayEvents {
         };
         let reply = |last| PeerFrame::Back(CircuitId(2), Back::Reply { sealed: "reply".into(), last });
         let open = Forward::Open { header: "header".into(), payload: "payload".into(), is_hedge: false };
+        let on_branch = |frame| Step::Peer(NodeId(8), PeerFrame::Back(CircuitId(2).branch(), frame));
+        let claim = Claim { onion: OnionName::of(&onion.payload), frames: vec![0..1, 2..4] };
         vec![script(&[
             Step::Onion(StreamId(1), onion.clone()),
             Step::Wait { milliseconds: 1000 },
             Step::Peer(NodeId(8), reply(false)),
+            on_branch(Back::Branch),
+            on_branch(Back::Reply { sealed: "frame".into(), last: false }),
+            Step::Onion(StreamId(3), Onion::claiming(&claim, Priority::Backlog)),
             Step::Drained(StreamId(1), 5),
             Step::Onion(StreamId(2), onion.clone()),
             Step::PeerDown(NodeId(11)),

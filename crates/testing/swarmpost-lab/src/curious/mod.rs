@@ -67,7 +67,7 @@ pub fn main(Arguments { messages, seed }: Arguments) -> bool {
         println!("  {how:<24} {guesses}");
     }
     let Urgency { member, device } = Urgency::run((messages / 10).max(40), seed);
-    println!("\nWhich slice of a backlog holds urgent mail");
+    println!("\nWhich part of a backlog holds urgent mail");
     println!("  {:<24} {member}\n  {:<24} {device}", "by its member", "by what is shown first");
     let has_passed = unpaired && !member.beats_chance() && resends.are_covered();
     println!("\ncurious: {}", if has_passed { "PASSED" } else { "FAILED" });

@@ -1,6 +1,7 @@
-//! A member serves a backlog of two slices, of which one holds an urgent message, and guesses which.
+//! A member serves a backlog that has an urgent message in one of two places, and guesses which.
 //!
-//! It has it easy: it knows that there is one, and nothing else is asked of it meanwhile.
+//! It has it easy: it knows that there is one, nothing else is asked of it meanwhile, and the reader's program ends
+//! once it has shown either, and must ask again.
 
 use std::{cell::RefCell, rc::Rc, time::Duration};
 
@@ -15,23 +16,23 @@ use swarmpost_wire::peer::{Back, CircuitId, Forward, PeerFrame};
 use super::score::Score;
 
 const BACKLOG: usize = 180;
-/// Of the older and shorter slice, and of the other.
-const PLACES: [usize; 2] = [5, 70];
+const PLACES: [usize; 2] = [30, 100];
+const LOOK_GAP: Duration = Duration::from_millis(100);
+const LOOKS_MAX: usize = 200;
 
-/// A slice's circuit, with times as places among all that members saw.
+/// A circuit, with times as places among all that members saw.
 #[derive(Default)]
 struct Circuit {
     opened: usize,
     /// When the guard first gave credit or closed it.
     heard_of: Option<usize>,
     bytes: usize,
-    has_ended: bool,
 }
 
 type Circuits = Vec<((NodeId, NodeId, CircuitId), Circuit)>;
 
 pub struct Urgency {
-    /// By which slice is asked for first, and which is heard of again first.
+    /// By the best of: when it hears of the backlog again, how many reads follow, and how much the first of those asks for.
     pub member: Score,
     /// By which is shown first, which only the worker's device knows.
     pub device: Score,
@@ -43,34 +44,50 @@ impl Urgency {
         // The ledger follows only mail whose ID it has drawn itself.
         world.allow_groups();
         let (writer, mut truth) = (world.add_worker(), Vec::new());
-        let [mut asked, mut heard, mut shown] = [const { Vec::new() }; 3];
+        let (mut signs, mut shown) = ([const { Vec::new() }; 3], Vec::new());
         for place in 0..readers {
             let urgent = world.random().random_range(0..2);
             let (reader, ids) = away_with_mail(&mut world, writer, PLACES[urgent]);
             let circuits = watch_members(&mut world);
             world.set_online(reader, true);
+            let first_shown = |world: &World| {
+                world.events(reader).iter().find_map(|event| match event {
+                    Event::Shown { id, .. } | Event::Delivered { id, .. } => {
+                        PLACES.iter().position(|place| ids[*place] == *id)
+                    }
+                    _ => None,
+                })
+            };
+            let first = (0..LOOKS_MAX).find_map(|_| {
+                world.run(LOOK_GAP);
+                first_shown(&world)
+            });
+            let before = circuits.take();
+            world.crash_worker(reader);
             world.run(Duration::from_secs(12));
             world.set_online(reader, false);
-            let mut slices = circuits.take();
-            slices.retain(|(_, circuit)| circuit.has_ended && circuit.bytes > 4096);
-            slices.sort_by_key(|(_, circuit)| circuit.bytes);
-            if let [(_, older), (_, later)] = &slices[..] {
-                asked.push((place, usize::from(later.opened < older.opened)));
-                let [older, later] = [older, later].map(|circuit| circuit.heard_of.unwrap_or(usize::MAX));
-                heard.push((place, usize::from(later < older)));
+            let after =
+                Vec::from_iter(circuits.take().into_iter().map(|(_, it)| it.bytes).filter(|it| *it > 4096));
+            if let Some((_, branch)) = before.iter().find(|((.., id), _)| *id != id.trunk())
+                && let Some(&asked_again) = after.first()
+            {
+                let seen = [branch.heard_of.map_or(0, |at| at - branch.opened), after.len(), asked_again];
+                signs.iter_mut().zip(seen).for_each(|(all, sign)| all.push((place, sign)));
             }
-            let first = world.events(reader).iter().find_map(|event| match event {
-                Event::Shown { id, .. } | Event::Delivered { id, .. } => {
-                    PLACES.iter().position(|place| ids[*place] == *id)
-                }
-                _ => None,
-            });
             shown.extend(first.map(|first| (place, first)));
             truth.push(urgent);
         }
-        assert!(2 * asked.len() > readers, "most backlogs were to have two slices");
-        let opposite = Vec::from_iter(asked.iter().map(|&(place, guess)| (place, 1 - guess)));
-        let member = Score::best([asked, opposite, heard].iter().map(|guesses| Score::of(guesses, &truth)));
+        assert!(2 * signs[0].len() > readers, "most backlogs were to be cut short");
+        let guesses = signs.iter().flat_map(|signs| {
+            let mut sorted = Vec::from_iter(signs.iter().map(|(_, sign)| *sign));
+            let median = *sorted.select_nth_unstable(signs.len() / 2).1;
+            [false, true].map(|flip| {
+                Vec::from_iter(
+                    signs.iter().map(|&(place, sign)| (place, usize::from((sign > median) != flip))),
+                )
+            })
+        });
+        let member = Score::best(guesses.map(|guesses| Score::of(&guesses, &truth)));
         Self { member, device: Score::of(&shown, &truth) }
     }
 }
@@ -102,12 +119,12 @@ fn watch_members(world: &mut World) -> Rc<RefCell<Circuits>> {
         };
         time += 1;
         match (frame, circuits.iter_mut().find(|(other, _)| *other == name)) {
-            (PeerFrame::Forward(_, Forward::Open { .. }), _) => {
+            (PeerFrame::Forward(_, Forward::Open { .. }) | PeerFrame::Back(_, Back::Branch), _) => {
                 circuits.push((name, Circuit { opened: time, ..Circuit::default() }));
             }
             (PeerFrame::Forward(..), Some((_, circuit))) => _ = circuit.heard_of.get_or_insert(time),
-            (PeerFrame::Back(_, Back::Reply { sealed, last }), Some((_, circuit))) => {
-                (circuit.bytes, circuit.has_ended) = (circuit.bytes + sealed.len(), *last);
+            (PeerFrame::Back(_, Back::Reply { sealed, .. }), Some((_, circuit))) => {
+                circuit.bytes += sealed.len()
             }
             _ => {}
         }
@@ -121,7 +138,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_member_cannot_tell_which_slice_went_first() {
+    fn a_member_cannot_tell_which_frames_went_first() {
         let Urgency { member, device } = Urgency::run(80, 1);
         println!("{member}; {device}");
         assert!(device.beats_chance() && !member.beats_chance());

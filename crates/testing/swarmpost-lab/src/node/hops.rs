@@ -65,7 +65,7 @@ impl Hops {
                 !self.streams.contains_key(&(*link, *stream))
             }
             Action::Send(peer, _, PeerFrame::Back(circuit, _)) => {
-                !self.circuits.contains_key(&(*peer, *circuit))
+                !self.circuits.contains_key(&(*peer, circuit.trunk()))
             }
             _ => true,
         }

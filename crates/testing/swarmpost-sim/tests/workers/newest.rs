@@ -367,7 +367,7 @@ fn lossless(profile: Profile) -> Profile {
 }
 
 #[test]
-fn a_group_with_twenty_posts_costs_one_onion_a_backlog_one_a_slice_and_leases_wait_for_both() {
+fn each_mailbox_costs_one_onion_whatever_its_backlog_and_leases_wait_for_all() {
     let mut world = world(100, 8, 5);
     let (alice, bob) = (world.add_worker(), writer(&mut world));
     let groups = groups(&mut world, bob, alice, 6);
@@ -385,10 +385,8 @@ fn a_group_with_twenty_posts_costs_one_onion_a_backlog_one_a_slice_and_leases_wa
 
     assert_eq!(BTreeSet::from_iter(delivered(&world, alice)), BTreeSet::from_iter(all));
     let (reads, own) = (answered(&world, alice, skip, Duty::Read), world.address(alice).mailbox());
-    // Its 300 kB are this many seconds of the link.
-    let slices = 6;
     let of_own = reads.iter().filter(|(_, mailbox)| *mailbox == own).count();
-    assert_eq!((reads.len(), of_own), (6 + 1 + slices, 1 + slices));
+    assert_eq!((reads.len(), of_own), (6 + 1, 1));
     let last =
         world.events(alice).iter().rposition(|event| matches!(event, Event::Delivered { .. })).unwrap();
     let leases = answered(&world, alice, skip, Duty::Send);

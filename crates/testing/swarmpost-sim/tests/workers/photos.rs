@@ -51,6 +51,22 @@ fn every_photo_is_legible_before_any_is_finished_and_no_byte_comes_twice() {
 }
 
 #[test]
+fn sketches_pass_older_reports() {
+    let mut world = world(1, 8, 10);
+    let (alice, photo, _) = waiting(&mut world, Profile { loss: 0.0, ..Profile::EDGE }, 0);
+    let (bob, to) = (writer(&mut world), world.address(alice).0);
+    (0..20).for_each(|_| drop(file(&mut world, bob, alice, 10_000)));
+    await_outbox(&mut world, bob, MINUTE);
+    for _ in 0..PHOTOS {
+        world.command(bob, |tx| tx.post(&to, photo.clone(), None)).unwrap();
+    }
+    await_outbox(&mut world, bob, MINUTE);
+    world.set_online(alice, true);
+    wait(&mut world, "the sketches", MINUTE, |world| legible(world, alice).len() == PHOTOS);
+    assert_eq!(delivered(&world, alice), []);
+}
+
+#[test]
 fn the_photo_that_a_worker_opens_is_finished_first() {
     let mut world = world(1, 8, 10);
     let (alice, ..) = waiting(&mut world, Profile::EDGE, PHOTOS);

@@ -67,6 +67,58 @@ fn urgent_texts_and_posts_pass_every_backlog_and_all_is_delivered_in_order() {
 }
 
 #[test]
+fn an_urgent_text_waits_for_no_more_than_a_few_others_though_the_guard_loses_the_first_claims() {
+    for mut lost in [0, 2] {
+        let (mut world, alice, bob, _) = pair(20);
+        world.set_profile(alice, Profile { loss: 0.0, ..Profile::EDGE });
+        let own = world.address(alice).0;
+        let texts = write(&mut world, bob, own, BACKLOG, &URGENT);
+        world.filter_onions(alice, move |_, onion| {
+            let is_lost = onion.claim().is_some() && lost > 0;
+            lost -= u32::from(is_lost);
+            !is_lost
+        });
+        let count = shown_with(&mut world, alice, &URGENT.map(|place| texts[place]));
+        // The newest 53 are among them, and so is what lies just behind those.
+        assert!(count < 110, "{count} came first");
+        assert_all_in_order(&mut world, alice, &[texts]);
+        assert!(!world.events(alice).iter().any(|event| matches!(event, Event::FetchFailed { .. })));
+    }
+}
+
+#[test]
+fn a_backlog_that_the_guard_never_gives_out_comes_from_a_member() {
+    let (mut world, alice, bob, groups) = pair(21);
+    let own = world.address(alice).0;
+    let all = [(own, 400), (groups[0], 300)].map(|(to, count)| write(&mut world, bob, to, count, &[100]));
+    world.filter_onions(alice, |_, onion| onion.claim().is_none());
+    world.set_online(alice, true);
+    assert_all_in_order(&mut world, alice, &all);
+}
+
+#[test]
+fn an_urgent_text_that_is_deleted_before_its_turn_stays_deleted() {
+    for interrupt in [|_: &mut World, _| (), World::crash_worker] {
+        let (mut world, alice, bob, _) = pair(22);
+        let own = world.address(alice).0;
+        let mut texts = write(&mut world, bob, own, BACKLOG, &URGENT[1..]);
+        let urgent = texts.remove(URGENT[1]);
+        shown_with(&mut world, alice, &[urgent]);
+        let row = world.events(alice).iter().find_map(|event| match event {
+            Event::Shown { id, row, .. } if *id == urgent => Some(*row),
+            _ => None,
+        });
+        world.command(alice, |tx| tx.delete(row.unwrap())).unwrap();
+        interrupt(&mut world, alice);
+        wait(&mut world, "the rest", 3 * MINUTE, |world| {
+            delivered(world, alice).ends_with(&texts[BACKLOG - 2..])
+        });
+        let rows = world.look(alice, |tx| tx.new_messages(u32::MAX));
+        assert!(rows.iter().map(|entry| &entry.id).eq(&texts));
+    }
+}
+
+#[test]
 fn a_strangers_urgent_mail_waits_its_turn() {
     let counts = on_seeds(4..16, |seed| {
         let (mut world, alice, ..) = pair(seed);

@@ -3,7 +3,7 @@
 use swarmpost_base::{Extras, MailboxId, Moment, NodeId, SigningKey, codec};
 use swarmpost_map::Duty;
 use swarmpost_wire::custody::CHECKED;
-use swarmpost_wire::link::{Onion, Priority, StreamId, TWICE_BYTES_MAX, duty_of};
+use swarmpost_wire::link::{Claim, Onion, OnionName, Priority, StreamId, TWICE_BYTES_MAX, duty_of};
 use swarmpost_wire::mail::{self, Refusal};
 
 use super::Network;
@@ -144,6 +144,8 @@ impl Network {
                 ask.request.op,
                 mail::Op::Fetch(mail::Fetch { span: mail::Span::Latest { .. }, .. })
             ),
+            is_claim: false,
+            name: OnionName::of(&onion.payload),
             priority: ask.priority,
             bytes: onion.payload.len(),
             routes: paths.iter().map(|path| [path.middle.node, path.member.node]).collect(),
@@ -165,15 +167,50 @@ impl Network {
     /// The second half. It gives `None` if there is no link.
     pub(crate) fn send(&mut self, now: Moment, sealed: Sealed, retry: &Retry) -> Option<StreamId> {
         let Sealed { duty, mut onion, request } = sealed;
-        let (link, requests) = (self.slots.link_mut(duty)?, &mut self.requests[place(duty)]);
+        let (link, requests) = (self.slots.link(duty)?, &self.requests[place(duty)]);
         // A copy of a routine poll would double its cost, and one behind other requests would hold them up.
         let is_awaited = !request.is_read || !link.has_answered;
         let is_alone = requests.unsent_requests().next().is_none();
         onion.twice =
             is_awaited && is_alone && onion.payload.len() <= TWICE_BYTES_MAX && self.memory.copies_pay();
+        self.open(now, Sealed { duty, onion, request }, retry.failures() == 0)
+    }
+
+    /// Asks the read guard for frames of a branch that came by `hops`. It gives `None` if there is no link.
+    pub(crate) fn claim(
+        &mut self,
+        now: Moment,
+        mailbox: MailboxId,
+        hops: [NodeId; 2],
+        claim: &Claim,
+        priority: Priority,
+    ) -> Option<StreamId> {
+        let (duty, mut onion) = (Duty::Read, Onion::claiming(claim, priority));
+        onion.twice = priority < Priority::Backlog && self.memory.copies_pay();
+        let request = Request {
+            owner: Owner::Reader(mailbox),
+            mailbox,
+            checked: None,
+            is_read: true,
+            opens_short: false,
+            is_claim: true,
+            name: claim.onion,
+            priority,
+            bytes: onion.payload.len(),
+            routes: vec![hops],
+            reader: Default::default(),
+            wait: self.requests[place(duty)].wait(true, 0, 0),
+            started: now,
+        };
+        self.open(now, Sealed { duty, onion, request }, true)
+    }
+
+    fn open(&mut self, now: Moment, sealed: Sealed, is_first_try: bool) -> Option<StreamId> {
+        let Sealed { duty, onion, request } = sealed;
+        let link = self.slots.link_mut(duty)?;
         self.streams_made += 1;
         let stream = StreamId(self.streams_made);
-        requests.open(stream, Request { started: now, ..request }, link, retry.failures() == 0);
+        self.requests[place(duty)].open(stream, Request { started: now, ..request }, link, is_first_try);
         tracing::trace!(?stream, ?duty, bytes = onion.payload.len(), "asking");
         link.asked_at = now;
         self.out.push(Output::Open { link: link.id, stream, onion });

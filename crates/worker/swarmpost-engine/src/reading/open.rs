@@ -3,13 +3,14 @@
 use std::ops;
 
 use swarmpost_base::{MailboxId, Moment};
-use swarmpost_mail::{Digests, PageSeen, Result, Source, Tx};
+use swarmpost_mail::{Digests, Followed, PageSeen, Result, Source, Tx};
 use swarmpost_map::EpochName;
 use swarmpost_wire::mail::{Cursor, Fetch, Marks, Page, Span};
 use swarmpost_wire::record::RecordPage;
 
 use super::slices::{self, Slice};
 use crate::exchange::Heard;
+use crate::requests::Branch;
 
 pub(super) struct Open {
     pub started: Moment,
@@ -34,11 +35,29 @@ pub(super) struct Open {
     /// The number that it was asked to start after.
     pub first: u64,
     pub has_marks: bool,
-    /// Once its marks have come. They are taken over with the next page, which they can then name.
-    pub slices: Option<Vec<Slice>>,
+    /// Once its marks have come. It is taken over with the next page, which vouches for its history.
+    pub slice: Option<Box<Slice>>,
 }
 
 impl Open {
+    pub(super) fn new(now: Moment, fetch: Fetch, stored: &Followed, epochs: Vec<EpochName>) -> Self {
+        Self {
+            started: now,
+            fetch,
+            cursor: stored.cursor,
+            behind: None,
+            resting_since: None,
+            is_live: false,
+            settles_at: None,
+            pages: Vec::new(),
+            epochs,
+            items: 0,
+            first: fetch.cursor.number,
+            has_marks: false,
+            slice: None,
+        }
+    }
+
     pub(super) fn source(&self) -> Source {
         match self.fetch.span {
             Span::Before(_) => Source::Backlog,
@@ -121,18 +140,23 @@ impl Open {
         if is_last { Heard::Last } else { Heard::More }
     }
 
-    pub(super) fn take_marks(&mut self, tx: &Tx, mailbox: &MailboxId, marks: &Marks) -> Result<Heard> {
+    pub(super) fn take_marks(
+        &mut self,
+        tx: &Tx,
+        mailbox: &MailboxId,
+        marks: Marks,
+        branch: Option<Box<Branch>>,
+    ) -> Result<Heard> {
         let (within, heard) = match (self.fetch.span, &self.behind) {
             (Span::Before(held), _) => (self.fetch.cursor.number..held.after, Heard::Last),
             (Span::Latest { .. }, _) => (self.fetch.cursor.number..u64::MAX, Heard::More),
             (_, Some(behind)) => (self.first..behind.start, Heard::More),
             _ => return Ok(Heard::Wrong),
         };
-        if std::mem::replace(&mut self.has_marks, true) {
-            return Ok(Heard::Wrong);
-        }
-        self.slices = slices::cut(tx, mailbox, marks, within)?;
-        Ok(if self.slices.is_some() { heard } else { Heard::Wrong })
+        let is_sound = !self.has_marks && slices::are_within(&marks, within);
+        let Some(branch) = branch.filter(|_| is_sound) else { return Ok(Heard::Wrong) };
+        (self.has_marks, self.slice) = (true, Slice::new(tx, mailbox, marks, branch, self)?.map(Box::new));
+        Ok(heard)
     }
 
     pub(super) fn take_record(&mut self, tx: &Tx, mailbox: &MailboxId, page: RecordPage) -> Result<Heard> {

@@ -1,32 +1,48 @@
 //! Brings urgent mail first without telling the swarm where it lies.
 //!
-//! A member cuts a backlog into slices, and sends the marks of each. The reader asks for all of them at once, in order,
-//! and tells only its guard which go first. So the member gets the same requests wherever the urgent mail is, if any.
+//! A member sends the marks of a backlog, and hands the backlog itself to the guard, frame by frame. The reader tells only
+//! its guard which frames go first. So the member hears the same wherever the urgent mail is, if there is any.
 
-use std::ops::RangeInclusive;
+use std::collections::BTreeSet;
+use std::ops::{Range, RangeInclusive};
 
+use rand::seq::IndexedRandom;
+use swarmpost_base::limits::BRANCH_FRAMES_MAX;
 use swarmpost_base::{Extras, MailboxId, Moment};
 use swarmpost_mail::{Followed, Result, Tx};
+use swarmpost_map::EpochName;
 use swarmpost_wire::link::Priority;
-use swarmpost_wire::mail::{Cursor, Fetch, MARKED, Marked, Marks, Range, Reply, SKIP_THROUGH, Span};
+use swarmpost_wire::mail::{self, Cursor, Fetch, MARKED, Marked, Marks, Page, Reply, SKIP_THROUGH, Span};
 
-use super::Stream;
+use super::claims::Claims;
+use super::{Open, Stream};
 use crate::network::Network;
-use crate::requests::{News, Report};
+use crate::requests::{Branch, News, Report};
+use crate::timing::COPIES_FROM;
 
-/// A slice takes a second of the link, within these. Smaller ones cost more in requests and padding than they gain.
-const SLICE_KIBIBYTES: RangeInclusive<u64> = 28..=64;
+/// A frame takes about this share of a second of the link. A shorter one costs more in tags than a pick gains by it.
+const FRAMES_A_SECOND: u64 = 12;
+const FRAME_KIBIBYTES: RangeInclusive<u64> = 2..=16;
+/// For a distant link that has not been timed.
+const RATE_GUESS: u64 = 50_000;
 /// A group's live mail may wait for its marks.
 const MARKED_POSTS_MAX: u16 = 512;
+/// Decoys make the picks a multiple of this, so that the guard knows of none that it is true.
+const PICKS_STEP: usize = 2;
 
-/// A stretch of the backlog that has a stream of its own.
+/// A stretch of the backlog whose marks have come.
 pub(super) struct Slice {
     /// The number just before what is left of it, and that of its last item.
     pub after: u64,
     pub through: u64,
     /// Those of all its items, which its pages leave out.
     marks: Vec<[u8; 6]>,
-    goes_first: bool,
+    /// While it comes from the guard. If that fails, a member is asked for what is left.
+    pub claims: Option<Claims>,
+    /// Those that the claims' pages are of.
+    epochs: Vec<EpochName>,
+    /// That of a request for what is left.
+    priority: Priority,
     pub stream: Stream,
 }
 
@@ -35,54 +51,68 @@ pub(super) fn asking_for_marks(tx: &Tx, network: &Network, stored: &Followed) ->
     if !stored.shared && !tx.knows_anybody()? {
         return Ok(Extras::default());
     }
-    let second = network.rates().down.unwrap_or(0) / 4096 * 4;
-    let slice_kibibytes = second.clamp(*SLICE_KIBIBYTES.start(), *SLICE_KIBIBYTES.end()) as u8;
+    let is_distant = network.read_link().is_some_and(|link| link.least_rtt >= COPIES_FROM);
+    let rate = network.rates().down.unwrap_or(if is_distant { RATE_GUESS } else { u64::MAX });
+    let kibibytes = (rate / FRAMES_A_SECOND / 1024).clamp(*FRAME_KIBIBYTES.start(), *FRAME_KIBIBYTES.end());
     // A group's long backlog stays out of its subscription, so that urgent mail can pass it.
     let (count, behind_bytes) =
         if stored.shared { (MARKED_POSTS_MAX, 0) } else { (Marks::ITEMS_MAX, u32::MAX) };
-    Ok(Extras::default().with(MARKED, &Marked { count, behind_bytes, slice_kibibytes }))
+    let marked = Marked { count, behind_bytes, frame_kibibytes: 1 << kibibytes.ilog2() };
+    Ok(Extras::default().with(MARKED, &marked))
 }
 
-/// `None` unless the marks lie within these numbers, and keep to the limits.
-pub(super) fn cut(
-    tx: &Tx,
-    mailbox: &MailboxId,
-    marks: &Marks,
-    within: std::ops::Range<u64>,
-) -> Result<Option<Vec<Slice>>> {
-    let count: usize = marks.slices.iter().map(Vec::len).sum();
-    if marks.slices.len() > Marks::SLICES_MAX
-        || marks.slices.iter().any(Vec::is_empty)
-        || count > Marks::ITEMS_MAX.into()
-        || marks.after < within.start
-        || marks.after.saturating_add(count as u64) > within.end
-    {
-        return Ok(None);
-    }
-    let (keys, mut through) = (tx.incoming().mark_keys(mailbox)?, marks.after);
-    let mut slices = Vec::from_iter(marks.slices.iter().map(|marks| {
-        let after = through;
-        through += marks.len() as u64;
-        let goes_first = marks.iter().any(|mark| keys.is_urgent(mark));
-        Slice { after, through, marks: marks.clone(), goes_first, stream: Stream::default() }
-    }));
-    // So that the guard cannot tell whether the worker has any. The first is next anyway.
-    if *mailbox == tx.identity().mailbox() && !slices.iter().any(|slice| slice.goes_first) {
-        slices.iter_mut().take(1).for_each(|slice| slice.goes_first = true);
-    }
-    Ok(Some(slices))
+/// Whether the marks lie within these numbers, and keep to the limits.
+pub(super) fn are_within(marks: &Marks, within: Range<u64>) -> bool {
+    let count: usize = marks.frames.iter().map(Vec::len).sum();
+    marks.frames.len() <= BRANCH_FRAMES_MAX
+        && count <= Marks::ITEMS_MAX.into()
+        && marks.after >= within.start
+        && marks.after.saturating_add(count as u64) <= within.end
+}
+
+/// The frames that hold the pages with urgent mail, and those of decoys.
+fn picks(tx: &Tx, mailbox: &MailboxId, frames: &[Vec<[u8; 6]>]) -> Result<BTreeSet<u16>> {
+    let keys = tx.incoming().mark_keys(mailbox)?;
+    let starts = Vec::from_iter((0..frames.len()).filter(|&frame| !frames[frame].is_empty()));
+    let (mut picked, others): (Vec<_>, Vec<_>) =
+        (0..starts.len()).partition(|&place| frames[starts[place]].iter().any(|mark| keys.is_urgent(mark)));
+    // So that the guard cannot tell whether the worker has any.
+    let least = usize::from(*mailbox == tx.identity().mailbox());
+    let decoys = picked.len().max(least).next_multiple_of(PICKS_STEP) - picked.len();
+    tx.random(|random| picked.extend(others.sample(random, decoys)));
+    // A page ends where the next begins.
+    let run = |place: usize| starts[place]..=starts.get(place + 1).copied().unwrap_or(frames.len() - 1);
+    Ok(picked.into_iter().flat_map(run).map(|frame| frame as u16).collect())
 }
 
 impl Slice {
-    /// Makes a whole page of one that came without its marks, unless it lies outside the slice.
-    pub(super) fn complete(&self, report: &mut Report) {
+    /// `None` if the marks are of no items. `trunk` is the read that has brought them.
+    pub(super) fn new(
+        tx: &Tx,
+        mailbox: &MailboxId,
+        Marks { after, frames }: Marks,
+        branch: Box<Branch>,
+        trunk: &Open,
+    ) -> Result<Option<Self>> {
+        let (marks, epochs) = (frames.concat(), trunk.epochs.clone());
+        let claims = Claims::new(*mailbox, branch, frames.len() as u16, &picks(tx, mailbox, &frames)?);
+        let (through, stream) = (after + marks.len() as u64, Stream::default());
+        let (claims, priority) = (Some(claims), Priority::Backlog);
+        Ok((through > after).then_some(Self { after, through, marks, claims, epochs, priority, stream }))
+    }
+
+    /// The whole page, if this is one that came without its marks and lies in the slice.
+    pub(super) fn page_of(&self, reply: &Reply) -> Option<Page> {
         let mark_of = |number| {
             let behind_last = usize::try_from(self.through.checked_sub(number)?).ok()?;
             self.marks.iter().nth_back(behind_last).copied()
         };
+        if let Reply::Unmarked(unmarked) = reply { unmarked.with_marks(mark_of) } else { None }
+    }
+
+    pub(super) fn complete(&self, report: &mut Report) {
         if let News::Reply { reply, .. } = &mut report.news
-            && let Reply::Unmarked(unmarked) = reply
-            && let Some(page) = unmarked.with_marks(mark_of)
+            && let Some(page) = self.page_of(reply)
         {
             *reply = Reply::Page(page);
         }
@@ -90,13 +120,34 @@ impl Slice {
 
     /// `held` is the end of the pages ahead, which keeps the answer to their history.
     pub(super) fn ask(&mut self, network: &mut Network, now: Moment, stored: &Followed, held: Cursor) {
-        let span = Span::Before(Range { after: self.through, through: held });
+        let span = Span::Before(mail::Range { after: self.through, through: held });
         let fetch = Fetch { cursor: stored.cursor, span, record: stored.record, ..Fetch::default() };
-        self.stream.exchange.extras = Extras::default().with(SKIP_THROUGH, &self.after);
-        let priority = if self.goes_first { Priority::Group } else { Priority::Backlog };
-        self.stream.ask(network, now, stored, fetch, priority, true);
+        match self.claims.as_mut().and_then(|claims| claims.make(network, now)) {
+            Some(stream) => {
+                self.stream.exchange.resume(network, stream);
+                self.stream.open = Some(Open::new(now, fetch, stored, self.epochs.clone()));
+            }
+            None => {
+                self.end_claims(network);
+                self.stream.exchange.extras = Extras::default().with(SKIP_THROUGH, &self.after);
+                self.stream.ask(network, now, stored, fetch, self.priority, true);
+            }
+        }
         if let Some(open) = self.stream.open.as_mut().filter(|_| self.after > stored.cursor.number) {
             open.fetch.cursor = Cursor::untagged(self.after);
         }
+    }
+
+    pub(super) fn end_claims(&mut self, network: &mut Network) {
+        let Some(mut claims) = self.claims.take() else { return };
+        if claims.lacks_picks() {
+            self.priority = Priority::Group;
+        }
+        claims.close(network);
+    }
+
+    pub(super) fn close(mut self, network: &mut Network) {
+        self.end_claims(network);
+        self.stream.close(network);
     }
 }

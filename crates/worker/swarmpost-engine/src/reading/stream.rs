@@ -65,21 +65,8 @@ impl Stream {
         self.exchange.extras.set(READS_IN, &epochs.current());
         tracing::trace!(?priority, span = ?fetch.span, "reading");
         self.exchange.ask(network, now, ask);
-        let open = Open {
-            started: now,
-            fetch,
-            cursor: stored.cursor,
-            behind: None,
-            resting_since: None,
-            is_live: false,
-            settles_at: settles.then(|| now + SETTLES_AFTER + SETTLING_STEP * mailbox.0.0[0].into()),
-            pages: Vec::new(),
-            epochs: epochs.names(),
-            items: 0,
-            first: fetch.cursor.number,
-            has_marks: false,
-            slices: None,
-        };
+        let settles_at = settles.then(|| now + SETTLES_AFTER + SETTLING_STEP * mailbox.0.0[0].into());
+        let open = Open { settles_at, ..Open::new(now, fetch, stored, epochs.names()) };
         self.open = self.exchange.is_open().then_some(open);
     }
 
@@ -94,10 +81,10 @@ impl Stream {
             && !self.exchange.retry.is_persistent()
     }
 
-    /// Whether it may yet bring slices.
+    /// Whether it may yet bring a slice.
     pub(super) fn awaits_marks(&self) -> bool {
         self.exchange.extras.get(MARKED).is_some()
-            && self.open.as_ref().is_some_and(|open| !open.has_marks || open.slices.is_some())
+            && self.open.as_ref().is_some_and(|open| !open.has_marks || open.slice.is_some())
     }
 
     pub(super) fn opens(&self) -> impl Iterator<Item = &Open> {

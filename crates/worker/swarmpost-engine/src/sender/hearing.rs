@@ -48,7 +48,7 @@ impl Sender {
                 job.routes += 1;
                 return tx.outgoing().count_route(&job.attempts[place].parcels, job.routes);
             }
-            News::Scrap { .. } => (Vec::new(), Some(Failure::Unsettled), false),
+            News::Scrap { .. } | News::Frame(_) => (Vec::new(), Some(Failure::Unsettled), false),
             News::Late => {
                 job.attempts[place].late = true;
                 if !job.is_in_flight() {

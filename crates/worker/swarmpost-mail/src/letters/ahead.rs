@@ -38,6 +38,10 @@ fn fork_of(mailbox: &MailboxId) -> Setting<Fork> {
     FORK.of(data_encoding::HEXLOWER.encode(mailbox.as_bytes()))
 }
 
+fn expiry_of(tx: &Tx, page: &Page) -> WallTime {
+    tx.wall() + Duration::from_secs(page.expires_in_seconds.into())
+}
+
 type Kept = (Page, Times);
 
 #[derive(Serialize, Deserialize)]
@@ -129,8 +133,11 @@ impl Incoming<'_> {
         } else if next == page.after {
             return Ok(ahead.last::<Kept>(name)?.is_some_and(|(last, _)| last.next() == next));
         }
-        let expires_at = tx.wall() + Duration::from_secs(page.expires_in_seconds.into());
-        ahead.keep(name, next, &(page, Times { expires_at, saved_at: page.saved_at.clone() }))?;
+        ahead.keep(
+            name,
+            next,
+            &(page, Times { expires_at: expiry_of(tx, page), saved_at: page.saved_at.clone() }),
+        )?;
         tx.set_setting(fork_of(name), &Fork { epochs, first_new: None })?;
         tx.tell(|feature| feature.page_came(tx, &mailbox, page))?;
         let known = ahead.reserve(name, cursor, next)?;
@@ -140,12 +147,30 @@ impl Incoming<'_> {
         let waiting = if known > cursor { mailbox.waiting } else { 0 };
         mailbox.waiting = waiting.saturating_add(passed_over).saturating_sub(filled);
         tx.db.mailboxes().put(&mailbox)?;
+        self.show(&mailbox, page).map(|()| true)
+    }
+
+    /// Shows the messages of a page that lies between the cursor and the pages that are kept, and is of their history.
+    /// The page itself must come again, so no later request leaves it out and thereby shows that it was wanted.
+    pub fn show_ahead(&self, name: &MailboxId, page: &Page) -> Result<()> {
+        let (tx, mailbox) = (self.0, self.0.db.mailboxes().get(name)?);
+        let is_vouched = self.ahead(name)?.is_some_and(|ahead| page.next() < ahead.last.number);
+        if is_vouched && page.after > mailbox.cursor.number {
+            tx.tell(|feature| feature.page_came(tx, &mailbox, page))?;
+            self.show(&mailbox, page)?;
+        }
+        Ok(())
+    }
+
+    fn show(&self, mailbox: &Mailbox, page: &Page) -> Result<()> {
+        let (tx, ahead, name) = (self.0, self.0.db.ahead(), &mailbox.name);
+        let expires_at = expiry_of(tx, page);
         let (keys, timing) = (self.opening_keys(&mailbox.keys)?, Timing::of(tx, page, self.1)?);
         let awaited = &Awaited { any: true, is_crowded: tx.is_crowded()?, ..Awaited::default() };
         for (number, (place, item)) in (page.after + page.gone() + 1..).zip(page.items.iter().enumerate()) {
             let Some(row) = ahead.row_for(name, number)? else { continue };
             let Ok(opened) = open_with_any(&keys, item) else { continue };
-            if awaited.is_crowded && tx.is_crowding(&mailbox, &opened)? {
+            if awaited.is_crowded && tx.is_crowding(mailbox, &opened)? {
                 continue;
             }
             let (mailbox, id, timing, reserved) = (*name, item.id, &timing, Some(row));
@@ -166,7 +191,7 @@ impl Incoming<'_> {
                 tx.show_head(&arrival, row, opened)?;
             }
         }
-        Ok(true)
+        Ok(())
     }
 
     /// How many items are still to come once the cursor has passed a page. One of a backlog knows only of its own slice.
@@ -369,6 +394,15 @@ impl Tx<'_> {
     /// How many of a mailbox's messages have been shown, and wait for its cursor.
     pub(crate) fn shown_ahead(&self, mailbox: &MailboxId) -> Result<u64> {
         Ok(self.db.ahead().early(mailbox, AFTER_ALL)?.len() as u64)
+    }
+
+    /// How many of a mailbox's items have yet to be seen. Some that are still to come may have been shown out of turn.
+    pub(crate) fn unseen(&self, mailbox: &Mailbox) -> Result<u64> {
+        let (ahead, name) = (self.db.ahead(), &mailbox.name);
+        let first = if mailbox.waiting > 0 { ahead.next::<Kept>(name, 0)? } else { None };
+        let row = first.map_or(Ok(None), |(page, _)| ahead.row_for(name, page.after.saturating_add(1)))?;
+        let shown = row.map_or(Ok(0), |row| ahead.early(name, row).map(|rows| rows.len()))?;
+        Ok(mailbox.waiting.saturating_sub(shown as u64))
     }
 
     /// Passes an item that was shown in this very place, without opening it again. Returns its digest if it was.

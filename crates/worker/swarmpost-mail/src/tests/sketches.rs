@@ -40,11 +40,8 @@ fn the_start_of_a_picture_shows_it_unless_a_member_has_changed_that() {
     };
     let told = || device.events.borrow().iter().filter(|it| matches!(it, Event::Legible { .. })).count();
     let start = &parts[0][..start_to_ask(&device).unwrap()];
-    assert_eq!(
-        start.len(),
-        (parts.concat().len() / 5).min(16_384),
-        "a swarm could compute what is asked for"
-    );
+    assert_eq!(start.len() % 1024, 0, "a swarm learns the sketch's size only to a step");
+    assert_eq!(sketch_from(&start[..start.len() - 1024]), None, "no step is asked for in vain");
     let mut changed = start.to_vec();
     changed[1500] ^= 1;
     assert_eq!((sketch_from(&start[..1500]), sketch_from(&changed), told()), (None, None, 0));
