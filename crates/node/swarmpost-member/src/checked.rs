@@ -50,11 +50,11 @@ impl<'a> CheckedRequest<'a> {
     }
 }
 
-/// What a reader knows of the record, if it is to be told the rest in place of any mail. That needs no signature.
-pub fn record_wanted(op: &Op, held: &Held) -> Option<Known> {
+/// What a request says that its reader knows of the record. Anybody is told the rest, with no signature.
+pub fn record_named(op: &Op) -> Option<Known> {
     match op {
         Op::GetRecord(known) | Op::GetRecordFrom(known, _) => Some(*known),
-        Op::Fetch(fetch) => fetch.record.filter(|known| !held.is_current(known)),
+        Op::Fetch(fetch) => fetch.record,
         _ => None,
     }
 }

@@ -160,7 +160,7 @@ pub async fn sync(session: &Session, patience: Patience) -> anyhow::Result<()> {
     let (before, since) = (client.call(ask::GetStatus {})?.progress, client.call(ask::GetIntake {})?);
     let unsent =
         [client.call(ask::Outbox { conversation: None })?, client.call(ask::UnreportedFailures {})?].concat();
-    client.call(ask::ReadList {})?;
+    client.call(ask::WatchList {})?;
     client.set_online(true);
     let work = async {
         client.sync().await?;

@@ -45,6 +45,8 @@ pub(crate) struct Keeper {
     /// When the store was last asked what is to be done, unless it has changed since.
     looked_at: Option<Moment>,
     is_hurried: bool,
+    /// Whether a person has come to read, and so the list is to be fetched too.
+    pub wants_news: bool,
     /// When the next reply to a roll call is to leave, by both clocks: one stops in a sleep, and the other can be set.
     reply_at: Option<(Moment, WallTime)>,
     jobs: BTreeMap<TaskName, Job>,
@@ -160,6 +162,9 @@ impl Keeper {
             !self.jobs.get(&TaskName::List).is_some_and(|job| job.is_refused || job.keeps_failing());
         if std::mem::take(&mut self.is_hurried) {
             tx.groups().look_again()?;
+        }
+        if std::mem::take(&mut self.wants_news) {
+            tx.groups().look_for_news()?;
         }
         if let Some((_, wall)) = self.reply_at.take_if(|(at, wall)| *at <= now || *wall <= tx.wall()) {
             tx.safety_calls().send_due_by(wall)?;

@@ -19,6 +19,7 @@ mod exchange;
 mod gate;
 mod grace;
 mod guards;
+mod herald;
 mod keeper;
 mod link;
 mod map_cache;
@@ -345,6 +346,7 @@ impl Engine {
     pub fn hurry(&mut self) {
         self.stir().network.hurry();
         self.work.keeper.hurry();
+        self.work.keeper.wants_news = true;
     }
 
     /// Has changes to groups and invitations tried again now.
@@ -356,6 +358,11 @@ impl Engine {
     pub fn is_fetched(&self) -> Result<bool> {
         self.check_health()?;
         Ok(self.work.keeper.is_fetched() && self.work.reader.is_fetched()?)
+    }
+
+    /// Whether the last [`Engine::fetch`] has yet to hear if the organisation's book has changed.
+    pub fn awaits_word_of_book(&self) -> bool {
+        self.work.reader.herald.is_awaited()
     }
 
     /// Whether all that waits to be sent, changes to groups too, is saved or has been refused. An error says why waiting
@@ -444,6 +451,7 @@ impl Engine {
     pub fn revision(&self) -> u64 {
         self.revision
             + self.work.keeper.revision
+            + self.work.reader.herald.revision
             + self.work.custodian.revision
             + self.store.own_version()
             + self.work.network.revision()

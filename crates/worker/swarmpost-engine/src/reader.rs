@@ -14,6 +14,7 @@ use crate::Receive;
 use crate::cuts::Cuts;
 use crate::dropper::Lookout;
 use crate::exchange::Exchange;
+use crate::herald::Herald;
 use crate::network::Network;
 use crate::reading::Reading;
 use crate::requests::Report;
@@ -45,6 +46,7 @@ pub(crate) struct Reader {
     pub stale: bool,
     /// Whether the device has been restored, and waits to hear whom the worker knows.
     pub awaits_list: bool,
+    pub herald: Herald,
     receive: Receive,
     readings: BTreeMap<MailboxId, Reading>,
     lookout: Lookout,
@@ -61,6 +63,7 @@ impl Reader {
         Self {
             stale: true,
             awaits_list: false,
+            herald: Herald::default(),
             receive: Receive::Manual,
             readings: BTreeMap::new(),
             lookout: Lookout::default(),
@@ -80,6 +83,7 @@ impl Reader {
 
     pub(crate) fn fetch(&mut self, now: Moment) {
         self.lookout.request();
+        self.herald.await_answer(now);
         self.fetch_at_load = self.readings.is_empty().then_some(now);
         self.readings.values_mut().for_each(|reading| reading.fetch(now));
     }
@@ -171,6 +175,7 @@ impl Reader {
             self.reload(tx, network, now)?;
         }
         self.cuts.advance(network, now);
+        self.herald.advance(tx, &mut self.readings)?;
         // What has just been heard may end a reading, and the next run then knows.
         if network.link().is_none() || self.awaits_list || tx.incoming().has_changed() {
             return Ok(());
@@ -248,6 +253,7 @@ impl Reader {
         if self.lookout.awaits(&mailbox, &report) {
             return self.lookout.hear(tx, network, now, mailbox, report);
         }
+        self.herald.hear(mailbox, &report);
         self.readings.get_mut(&mailbox).map_or(Ok(()), |reading| reading.hear(tx, network, now, report))
     }
 }

@@ -54,8 +54,8 @@ pub struct Pages {
     is_routine: bool,
     /// How many more items are wanted.
     left: u32,
-    /// Whether the last page claimed the end.
-    at_end: bool,
+    /// Whether the last reply was a page that claimed the end.
+    pub at_end: bool,
     /// Whether any page has, so that what follows is pushed.
     pub subscribed: bool,
 }

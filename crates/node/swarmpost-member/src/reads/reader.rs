@@ -1,17 +1,17 @@
 //! Whether a reader may have the next reply. That is judged afresh whenever the mailbox's record has changed.
 
-use swarmpost_base::PublicKey;
+use swarmpost_base::{MailboxId, PublicKey};
 use swarmpost_onion::UncheckedRequest;
 use swarmpost_wire::dates::WANTS_TIME;
-use swarmpost_wire::held::RecordPages;
+use swarmpost_wire::held::{Held, RecordPages};
 use swarmpost_wire::mail::{Fetch, Op, Refusal, Reply, SKIP_THROUGH, Span};
-use swarmpost_wire::record::TURNS;
+use swarmpost_wire::record::{Known, Shelves, TURNS};
 
 use super::fork::Fork;
 use super::marking::Branch;
 use super::source::Source;
 use super::task::{Failure, Next, Task};
-use crate::checked::{CheckedRequest, record_wanted};
+use crate::checked::{CheckedRequest, record_named};
 use crate::locks::{may_be_behind, with_deposits};
 
 /// The newest fifty usually end within this, so their last does not wait for a long frame.
@@ -23,15 +23,12 @@ pub struct Reader {
     /// How much goes in short frames, if not the usual.
     pub opening_bytes: Option<u64>,
     unchecked: UncheckedRequest,
-    state: State,
-}
-
-enum State {
-    New,
-    /// The request was signed by this read key.
-    Reading(PublicKey, Task),
-    /// It is sent the record, and no more mail.
-    Learning(Box<RecordPages>),
+    /// With the read key that has signed the request.
+    task: Option<(PublicKey, Task)>,
+    /// The record that the reader has, or is being sent.
+    known: Option<Known>,
+    /// The rest of that record, which goes before any more mail. The task goes on after it, if there is one.
+    learning: Option<Box<RecordPages>>,
 }
 
 impl Reader {
@@ -44,18 +41,19 @@ impl Reader {
             // A slice is from the middle of a backlog.
             _ => is_slice.then_some(0),
         };
-        Self { is_slice, opening_bytes, fork: Fork::new(&unchecked.extras), unchecked, state: State::New }
+        let (fork, known) = (Fork::new(&unchecked.extras), record_named(&unchecked.request.op));
+        Self { is_slice, opening_bytes, fork, unchecked, task: None, known, learning: None }
     }
 
     /// The reader of the backlog whose marks have just been given, and the size of its frames.
     pub fn take_branch(&mut self) -> Option<(Self, usize)> {
-        let State::Reading(signer, Task::Pages(pages)) = &mut self.state else { return None };
+        let Some((signer, Task::Pages(pages))) = &mut self.task else { return None };
         let Branch { pages, frame_bytes } = *pages.branch.take()?;
         // It follows nothing and is sent no record. If the read key changes, no signature fits this, and it ends.
         let mut unchecked = self.unchecked.clone();
         unchecked.request.op = Op::Fetch(Fetch::default());
-        let state = State::Reading(*signer, Task::Pages(pages.into()));
-        Some((Self { is_slice: true, opening_bytes: None, state, ..Self::new(unchecked) }, frame_bytes))
+        let task = Some((*signer, Task::Pages(pages.into())));
+        Some((Self { is_slice: true, opening_bytes: None, task, ..Self::new(unchecked) }, frame_bytes))
     }
 
     pub fn follows(&self) -> bool {
@@ -63,13 +61,13 @@ impl Reader {
     }
 
     pub fn is_subscribed(&self) -> bool {
-        matches!(&self.state, State::Reading(_, task) if task.is_subscribed())
+        self.task.as_ref().is_some_and(|(_, task)| task.is_subscribed())
     }
 
     pub fn next(&mut self, source: &mut Source<'_>) -> Result<Next, Failure> {
-        if let State::Learning(pages) = &mut self.state {
-            let page = pages.next().expect("the stream ends with the last page");
-            let next = if page.end { Next::Last } else { Next::More };
+        if let Some(page) = self.learning.as_mut().and_then(Iterator::next) {
+            self.learning.take_if(|_| page.end);
+            let next = if page.end && self.task.is_none() { Next::Last } else { Next::More };
             return Ok(next(Reply::Record(page.into())));
         }
         let held = source.ledger.held(source.mailbox);
@@ -80,7 +78,8 @@ impl Reader {
         let deposits = source.ledger.recovery().deposits.of(source.mailbox).chain(borrowed);
         let held = &*with_deposits(source.mailbox, held, deposits, source.ledger.custody());
         // This copy may be behind the reader, so neither its record nor its refusal is given without a read index.
-        if let Some(known) = record_wanted(&self.unchecked.request.op, held) {
+        let is_fetch = matches!(self.unchecked.request.op, Op::Fetch(_));
+        if let Some(known) = self.known.filter(|known| !is_fetch || !held.is_current(known)) {
             if !source.is_certain()? {
                 return Ok(Next::AwaitFreshness);
             }
@@ -90,21 +89,28 @@ impl Reader {
             let pages = pages.with_keeping(crate::note::keeping_in(source.age, source.mailbox, held));
             let pages = pages.with_time(self.unchecked.extras.get(WANTS_TIME).map(|()| source.now.wall));
             let latest = held.id().number.min(if first.0 == TURNS { first.1 } else { u32::MAX });
-            self.state = State::Learning(pages.with_turns(source.turns(latest, known.id.number)?).into());
+            self.learning = Some(pages.with_turns(source.turns(latest, known.id.number)?).into());
+            self.known = Some(Known { id: held.id(), shelves: Shelves(known.shelves.0 & !held.lacking().0) });
+            // Mail follows only for the read key in force, so a change that has put somebody out ends the stream.
+            match is_fetch.then(|| self.admit(source.mailbox, held)) {
+                Some(Ok(task)) => task.note_record(),
+                _ => self.task = None,
+            }
             return self.next(source);
         }
-        let key = held.reader(source.mailbox);
-        match &mut self.state {
-            State::Reading(signer, task) if *signer == key => task.next(source),
-            _ => match CheckedRequest::new(&self.unchecked, held)
-                .and_then(|it| Task::new(it, &self.unchecked.extras))
-            {
-                Ok(task) => {
-                    self.state = State::Reading(key, task);
-                    self.next(source)
-                }
-                Err(refusal) => source.once_certain(Next::Last(Reply::Declined(refusal))),
-            },
+        match self.admit(source.mailbox, held) {
+            Ok(task) => task.next(source),
+            Err(refusal) => source.once_certain(Next::Last(Reply::Declined(refusal))),
         }
+    }
+
+    /// The request's task, if the read key of `held` has signed it.
+    fn admit(&mut self, mailbox: &MailboxId, held: &Held) -> Result<&mut Task, Refusal> {
+        let key = held.reader(mailbox);
+        if self.task.as_ref().is_none_or(|(signer, _)| *signer != key) {
+            let request = CheckedRequest::new(&self.unchecked, held)?;
+            self.task = Some((key, Task::new(request, &self.unchecked.extras)?));
+        }
+        Ok(&mut self.task.as_mut().expect("it was there, or has just been made").1)
     }
 }

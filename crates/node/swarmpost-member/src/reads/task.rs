@@ -64,6 +64,13 @@ impl Task {
         matches!(self, Self::Pages(pages) if pages.subscribed)
     }
 
+    /// Hears that a record goes before its next reply.
+    pub fn note_record(&mut self) {
+        if let Self::Pages(pages) = self {
+            pages.at_end = false;
+        }
+    }
+
     pub fn next(&mut self, source: &mut Source<'_>) -> Result<Next, Failure> {
         match self {
             Self::Pages(pages) => pages.next(source),

@@ -248,6 +248,26 @@ fn an_open_stream_gets_the_new_record_and_no_later_post() {
 }
 
 #[test]
+fn a_fetch_with_an_old_record_gets_the_new_one_and_then_mail_only_under_the_same_read_key() {
+    let (mut fleet, old) = founded(5);
+    assert_eq!(old.post(&mut fleet, vec![text(1)]), saved(1));
+    let same_keys = old.changed(10, 1);
+    same_keys.put(&mut fleet).unwrap();
+    let circuit = old.fetch(&mut fleet, NodeId(3), false);
+    let replies = fleet.replies(circuit);
+    assert!(matches!(replies[..], [Reply::Record(_), .., Reply::Page(_)]), "{replies:?}");
+    assert_eq!(old.learn(replies), (vec![text(1)], same_keys.held.clone()));
+
+    let stranger = Group { keys: [20, 21].map(Owner::new), ..old.clone() };
+    let circuit = stranger.fetch(&mut fleet, NodeId(3), false);
+    assert_eq!(old.learn(fleet.replies(circuit)), (vec![], same_keys.held.clone()));
+    let new_keys = same_keys.changed(11, 1);
+    new_keys.put(&mut fleet).unwrap();
+    let circuit = old.fetch(&mut fleet, NodeId(3), false);
+    assert_eq!(old.learn(fleet.replies(circuit)), (vec![], new_keys.held));
+}
+
+#[test]
 fn a_copy_that_lags_neither_refuses_a_new_member_nor_gives_out_its_old_record() {
     let ((mut fleet, old), lagging) = (founded(5), NodeId(3));
     assert_eq!(old.in_force(&mut fleet, lagging), old.held);

@@ -9,7 +9,7 @@ const CATCH_UP_BYTES: u64 = 8_353_000;
 /// Three working days of a registrar who syncs three times in each.
 const SYNCS: usize = 9;
 
-fn enrol(org: &mut Org, places: std::ops::Range<usize>) {
+pub(super) fn enrol(org: &mut Org, places: std::ops::Range<usize>) {
     for place in places {
         let person = Identity::of_new_account(org.world.random());
         org.world

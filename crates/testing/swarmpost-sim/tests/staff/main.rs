@@ -19,6 +19,7 @@ mod silence;
 mod stories;
 mod undoing;
 mod versions;
+mod waking;
 mod who_is_out;
 
 use std::time::Duration;
@@ -50,8 +51,11 @@ impl Org {
         swarms: usize,
         policy: swarmpost_map::Policy,
     ) -> (Self, [Worker; N]) {
-        let layout =
-            Layout { storage: 5 * swarms, shards: 2 * swarms as u32, policy, ..World::layout_for_groups() };
+        Self::with_layout(seed, swarms, Layout { policy, ..World::layout_for_groups() })
+    }
+
+    fn with_layout<const N: usize>(seed: u64, swarms: usize, layout: Layout) -> (Self, [Worker; N]) {
+        let layout = Layout { storage: 5 * swarms, shards: 2 * swarms as u32, ..layout };
         let mut world = World::new(shifted(seed), layout);
         world.allow_groups();
         let rows = (0..N).map(|place| format!("{place},{},Goma,{TEAM}\n", NAMES[place]));

@@ -105,6 +105,11 @@ commands!(
         tx.note_phrase_typed().and_then(|()| tx.groups().read_list_again())
     }
 
+    /// Has every fetch read the worker's list, even if this device has never had anything to put on it.
+    fn WatchList(tx: &Tx) -> Result<()> {
+        tx.groups().watch_list()
+    }
+
     /// Has the worker's list fetched, even if this device has never had anything to put on it.
     fn ReadList(tx: &Tx) -> Result<()> {
         tx.groups().read_list_again()

@@ -31,6 +31,11 @@ controls!(
         core.engine.store().read(now.wall, |tx| tx.downloading().is_done())
     }
 
+    /// Whether news is on its way that may take a sender's name from their mail.
+    fn IsCheckingSenders((core, now): (&mut Core, Now)) -> Result<bool> {
+        Ok(core.engine.awaits_word_of_book() || core.read(now.wall, |tx| tx.is_checking_senders())?)
+    }
+
     /// Has refused mail, changes to groups and invitations tried again now.
     fn Retry((core, now): (&mut Core, Now)) -> Result<()> {
         core.commit(now.wall, |tx| tx.retry_refused()).map(|()| core.engine.hurry_groups())

@@ -56,11 +56,6 @@ queries!(
         tx.colleagues(&search, limit as usize)
     }
 
-    /// Whether news is on its way that may take a sender's name from their mail.
-    fn IsCheckingSenders(tx: &Tx) -> Result<bool> {
-        tx.is_checking_senders()
-    }
-
     /// Whether [`CheckStaff`] has been answered.
     fn IsStaffChecked(tx: &Tx) -> Result<bool> {
         tx.is_staff_checked()

@@ -26,7 +26,7 @@ pub(super) struct Open {
     pub is_live: bool,
     /// When it is to be asked again of the shard's leader, once it has reached the end.
     pub settles_at: Option<Moment>,
-    /// The pages so far of a group's record that has come in place of mail.
+    /// The pages so far of a record that has changed.
     pub pages: Vec<RecordPage>,
     /// The shard's epochs by the device's map, until the member names others.
     pub epochs: Vec<EpochName>,
@@ -168,6 +168,8 @@ impl Open {
         if !end {
             return Ok(Heard::More);
         }
-        tx.groups().take_record_for(mailbox, known, std::mem::take(&mut self.pages)).map(|()| Heard::Last)
+        let next = tx.groups().take_record_for(mailbox, known, std::mem::take(&mut self.pages))?;
+        self.fetch.record = next.or(self.fetch.record);
+        Ok(if next.is_some() { Heard::More } else { Heard::Last })
     }
 }

@@ -28,6 +28,10 @@ impl Groups<'_> {
                 }
             }
         }
+        // The record that announced a change may have gone with it.
+        if Some(*mailbox) == self.0.all_staff_mailbox()? {
+            self.0.staff().read_book_again()?;
+        }
         self.check_list()
     }
 

@@ -102,6 +102,11 @@ impl Groups<'_> {
         if state.renewed_at.is_some() || state.doubts > 0 { self.read_list_again() } else { Ok(()) }
     }
 
+    /// Has every fetch read the list from now on, even if this device has never had cause to look.
+    pub fn watch_list(self) -> Result<()> {
+        if self.list_state()?.doubts == 0 { self.read_list_again() } else { Ok(()) }
+    }
+
     pub(crate) fn list_is_behind(self) -> Result<()> {
         self.change_list(|state| state.is_behind = true)
     }

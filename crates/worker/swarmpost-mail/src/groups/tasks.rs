@@ -10,7 +10,7 @@ use swarmpost_wire::mail::Op;
 use swarmpost_wire::record::{Known, RecordPage};
 
 use super::{Evidence, Groups, Kept, Route, Task, TaskName, Urgency};
-use crate::Result;
+use crate::{Error, Result};
 
 impl Groups<'_> {
     /// The work that waits for groups and the list, with the first `notices` notices.
@@ -70,11 +70,17 @@ impl Groups<'_> {
         Ok(tasks)
     }
 
-    /// Has the device look at what no fetch shows: whether its list of groups is still in its swarm, whether its
-    /// leaves have been heard, and whether mirrors have made vouching needless.
+    /// Has the device look at what no mailbox shows: whether its list has changed or been lost, and likewise the book.
+    pub fn look_for_news(self) -> Result<()> {
+        self.check_list().and_then(|()| self.0.staff().check_book())
+    }
+
+    /// Has it look at what its own changes wait for: whether its leaves have been heard, and whether mirrors have made
+    /// vouching needless.
     pub fn look_again(self) -> Result<()> {
-        self.check_list()?;
-        self.0.staff().read_book_again()?;
+        if self.0.staff().is_registrar()? {
+            self.0.staff().read_book_again()?;
+        }
         let is_open = |kept: &Kept| {
             kept.tracker.standing() == Standing::Left
                 || kept.tracker.can_get_keys() && kept.tracker.waits_for_admin()
@@ -86,8 +92,23 @@ impl Groups<'_> {
             .try_for_each(|kept| self.update(&kept.key(), |kept| kept.tracker.doubt()))
     }
 
-    /// Takes the record with which a swarm answered a fetch that named `known`.
-    pub fn take_record_for(self, mailbox: &MailboxId, known: Known, pages: Vec<RecordPage>) -> Result<()> {
+    /// Takes the record with which a swarm answered a fetch that named `known`. Returns the new one, if the fetch goes on
+    /// under it: the device would otherwise only ask the same again, with the same key.
+    pub fn take_record_for(
+        self,
+        mailbox: &MailboxId,
+        known: Known,
+        pages: Vec<RecordPage>,
+    ) -> Result<Option<Known>> {
+        let way = || {
+            let followed = self.0.incoming().mailbox(mailbox)?;
+            Ok::<_, Error>(followed.map(|it| (it.record, it.key.public(), it.in_order, it.cursor)))
+        };
+        let (before, new) = (way()?, pages.first().and_then(|page| page.record.as_ref()));
+        let (next, reader) = new.map(|new| (Known { id: new.id(), ..known }, new.record.reader)).unzip();
+        let same = before
+            .filter(|&(record, key, ..)| record == Some(known) && Some(key) == reader)
+            .map(|(_, key, in_order, cursor)| (next, key, in_order, cursor));
         match self.0.db.mailboxes().get(mailbox)?.keys {
             // Only a request for the record itself can go on to the earlier turns.
             Keys::Group(key) if pages.last().is_some_and(|page| page.turns_cut_at().is_some()) => {
@@ -96,7 +117,9 @@ impl Groups<'_> {
             Keys::Group(key) => self.take_pages(&key, known, None, pages),
             Keys::Person(_) => self.0.locks().take_record(Address(mailbox.0), None, &pages).map(drop),
             _ => Ok(()),
-        }
+        }?;
+        let goes_on = same.is_some() && same == way()? && self.0.db.mailboxes().is_reading(mailbox)?;
+        Ok(next.filter(|_| goes_on))
     }
 
     /// Takes the receipt that came with the answer to an upload.

@@ -96,7 +96,16 @@ impl Staff<'_> {
         self.want_dates_again()
     }
 
-    /// Hears that a group has another record. That is how readers who stay connected learn that the book has changed.
+    /// The same for a worker, unless the all-staff list will show whether it has changed.
+    pub(crate) fn check_book(self) -> Result<()> {
+        let Some(by) = self.organisation()? else { return Ok(()) };
+        let is_announced = self.0.setting(IS_AS_NEW_AS_LIST)?.is_some()
+            && self.0.groups().is_sure_of(&all_staff(&by))?
+            && !self.may_book_lack()?;
+        if is_announced || self.is_registrar()? { self.want_dates_again() } else { self.read_book_again() }
+    }
+
+    /// Hears that a group has another record. That is how a worker learns that the book has changed.
     pub(crate) fn hear_of_record(self, group: &PublicKey, has_new_key: bool) -> Result<()> {
         self.expect(*group, [])?;
         match self.organisation()? {

@@ -126,6 +126,11 @@ impl Tx<'_> {
         self.staff().organisation()?.map_or(Ok(None), |by| self.groups().mailbox(&teams::all_staff(&by)))
     }
 
+    /// Has the book fetched, since that mailbox cannot be.
+    pub fn read_book_unannounced(&self) -> Result<()> {
+        self.staff().read_book_again()
+    }
+
     /// Whether news is on its way that may take a sender's name from their mail. A program that shows mail once should wait for it.
     pub fn is_checking_senders(&self) -> Result<bool> {
         Ok(self.staff().is_book_coming()? || self.locks().is_looking()?)

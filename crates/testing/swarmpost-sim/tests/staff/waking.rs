@@ -1,0 +1,224 @@
+//! What it costs a member of staff to come back: onions, and round trips in a row.
+
+use swarmpost_client::Event;
+use swarmpost_client::social::testing::book_mailbox;
+use swarmpost_core::requests as ask;
+use swarmpost_sim::Sighted;
+
+use super::costs::enrol;
+use super::*;
+
+const TEAMS: [&str; 5] = ["water", "health", "food", "shelter", "roads"];
+/// On a link that has no limit but this, so that only round trips take time.
+const ROUND_TRIP: Duration = Duration::from_millis(300);
+const LOOK_GAP: Duration = Duration::from_millis(10);
+const COLLEAGUES: usize = 20;
+
+/// The requests that each program makes of the core when it starts.
+#[derive(Clone, Copy, Debug)]
+enum Program {
+    Sync,
+    Fetch,
+    Page,
+    /// The page, in an app that has just come to the front.
+    WebApp,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Change {
+    None,
+    /// Somebody has joined all-staff and each team.
+    Enrolment,
+    /// Somebody has also left all-staff, which so has a new key.
+    Revocation,
+}
+
+#[derive(Debug, PartialEq)]
+struct Cost {
+    onions: usize,
+    /// Until the last text or post is stored, with the handshake.
+    round_trips: u32,
+}
+
+struct Morning {
+    org: Org,
+    sleeper: Worker,
+    writer: Worker,
+    rows: usize,
+}
+
+impl Morning {
+    /// Two people are in all-staff and five teams. The other colleagues are in no team.
+    fn new(seed: u64) -> Self {
+        let link_delay = ROUND_TRIP / 2..ROUND_TRIP / 2 + Duration::from_millis(1);
+        let (mut org, [sleeper, writer]) =
+            Org::with_layout(seed, 3, Layout { link_delay, ..World::layout_for_groups() });
+        org.sheet = org.sheet.replace(TEAM, &TEAMS.join(";"));
+        org.sheet.extend((2..COLLEAGUES).map(|place| format!("{place},Colleague {place},Goma,\n")));
+        org.import();
+        enrol(&mut org, 2..COLLEAGUES);
+        org.settle(&[sleeper, writer]);
+        Self { org, sleeper, writer, rows: COLLEAGUES }
+    }
+
+    /// Returns how many texts and posts wait.
+    fn night(&mut self, change: Change) -> usize {
+        let Self { org, sleeper, writer, rows } = self;
+        if !matches!(change, Change::None) {
+            org.sheet += &format!("{rows},Colleague {rows},Goma,{}\n", TEAMS.join(";"));
+            org.import();
+            enrol(org, *rows..*rows + 1);
+            *rows += 1;
+        }
+        if matches!(change, Change::Revocation) {
+            org.order(|tx| tx.revoke_staff(&(*rows - COLLEAGUES + 1).to_string()));
+        }
+        org.settle(&[*writer]);
+        let teams = TEAMS.map(|team| (*writer, org.key(*writer, team)));
+        let others =
+            [(*writer, org.world.address(*sleeper).0), (org.registrar, org.key(org.registrar, "all-staff"))];
+        let letters = Vec::from_iter(teams.into_iter().chain(others).flat_map(|letter| [letter; 3]));
+        for (from, to) in &letters {
+            org.world.command(*from, |tx| tx.post(to, Message::text("the road is open"), None)).unwrap();
+        }
+        org.settle(&[*writer]);
+        letters.len()
+    }
+
+    fn wake(&mut self, program: Program, waiting: usize) -> Cost {
+        let (world, worker) = (&mut self.org.world, self.sleeper);
+        world.crash_worker(worker);
+        world.watch_relays();
+        let (start, seen) = (world.time(), world.events(worker).len());
+        let is_following = matches!(program, Program::Page | Program::WebApp);
+        world.set_receive(worker, if is_following { Receive::Push } else { Receive::Manual });
+        if matches!(program, Program::Sync) {
+            world.request(worker, ask::WatchList {}).unwrap();
+        }
+        world.set_online(worker, true);
+        match program {
+            Program::Sync => world.request(worker, ask::Retry {}).unwrap(),
+            Program::WebApp => world.with_engine(worker, |engine, _| engine.hurry()),
+            _ => {}
+        }
+        let (mut ticket, mut is_fetching, mut stored_after) = (None, !is_following, None);
+        while world.time() < start + Duration::from_secs(10) {
+            match is_fetching.then(|| world.request(worker, ask::Fetch { ticket }).unwrap()) {
+                Some(ask::Step::UnderWay(next)) => ticket = Some(next),
+                Some(ask::Step::Done(())) => {
+                    is_fetching = false;
+                    if matches!(program, Program::Fetch) {
+                        world.request(worker, ask::Retry {}).unwrap();
+                    }
+                }
+                None => {}
+            }
+            world.run(LOOK_GAP);
+            if stored(world, worker, seen) == waiting {
+                stored_after.get_or_insert(world.time() - start);
+            }
+        }
+        assert!(!is_fetching && world.request(worker, ask::IsFlushed {}).unwrap());
+        world.set_online(worker, false);
+        Cost {
+            onions: onions(world, worker),
+            round_trips: stored_after.expect("all mail comes").div_duration_f64(ROUND_TRIP).round() as u32,
+        }
+    }
+
+    fn check_book(&self) {
+        let [theirs, true_one] = [self.sleeper, self.org.registrar].map(|device| {
+            let all = self.org.world.look(device, |tx| tx.colleagues("", usize::MAX));
+            Vec::from_iter(all.into_iter().map(|it| (it.id, it.state)))
+        });
+        assert_eq!(theirs, true_one);
+    }
+}
+
+fn onions(world: &World, worker: Worker) -> usize {
+    world.sightings().iter().filter(|it| it.what == Sighted::RequestFrom(worker)).count()
+}
+
+#[test]
+fn a_waking_takes_one_onion_for_each_mailbox_and_reads_the_book_only_if_it_has_changed() {
+    let mut morning = Morning::new(31);
+    // The worker's own mailbox, all-staff and five teams; and but for the page, the worker's list.
+    for (program, least) in
+        [(Program::Sync, 8), (Program::Fetch, 8), (Program::Page, 7), (Program::WebApp, 8)]
+    {
+        // A new key is learnt before it can fetch. Among so few colleagues, all keep the lock of the revoked.
+        let (book, new_key, lock) = (1, 1, 1);
+        for (change, onions, round_trips) in [
+            (Change::None, least, 2),
+            (Change::Enrolment, least + book, 2),
+            (Change::Revocation, least + book + new_key + lock, 3),
+        ] {
+            let waiting = morning.night(change);
+            assert_eq!(
+                morning.wake(program, waiting),
+                Cost { onions, round_trips },
+                "{program:?}, {change:?}"
+            );
+            morning.check_book();
+        }
+    }
+}
+
+#[test]
+fn a_follower_keeps_every_subscription_when_somebody_joins() {
+    let mut morning = Morning::new(32);
+    let (world, follower) = (&mut morning.org.world, morning.sleeper);
+    world.set_receive(follower, Receive::Push);
+    world.set_online(follower, true);
+    world.run(Duration::from_secs(5));
+    let team = morning.org.key(morning.org.registrar, TEAMS[0]);
+    let Org { world, registrar, .. } = &mut morning.org;
+    let (seen, guest) = (world.events(follower).len(), Identity::of_new_account(world.random()).address());
+    world.watch_relays();
+    world.command(*registrar, |tx| tx.add_members(&team, &[guest])).unwrap();
+    world.sync(&[*registrar]);
+    // Longer than any timer of a read.
+    world.run(Duration::from_secs(30));
+    world.command(*registrar, |tx| tx.post(&team, Message::text("welcome"), None)).unwrap();
+    world.sync(&[*registrar]);
+    world.run(ROUND_TRIP);
+    assert_eq!((stored(world, follower, seen), onions(world, follower)), (1, 0));
+    assert!(world.look(follower, |tx| tx.members(&team, 10)).contains(&guest));
+}
+
+#[test]
+fn a_fetch_checks_senders_until_the_list_has_said_whether_the_book_has_changed() {
+    let mut morning = Morning::new(33);
+    morning.night(Change::Revocation);
+    let (world, worker) = (&mut morning.org.world, morning.sleeper);
+    world.set_online(worker, true);
+    world.request(worker, ask::Fetch { ticket: None }).unwrap();
+    let deadline = world.time() + PATIENCE;
+    while world.request(worker, ask::IsCheckingSenders {}).unwrap() {
+        assert!(world.time() < deadline);
+        world.run(Duration::from_millis(1));
+    }
+    morning.check_book();
+}
+
+#[test]
+fn a_fetch_reads_the_book_while_the_swarm_of_the_list_is_down() {
+    let swarms = |morning: &Morning| {
+        let (world, map) = (&morning.org.world, &morning.org.world.network().map);
+        let mailboxes = world.look(morning.sleeper, |tx| Ok([book_mailbox(tx)?, tx.all_staff_mailbox()?]));
+        mailboxes.map(|mailbox| map.members(map.shard_of(&mailbox.unwrap())).to_vec())
+    };
+    let mut morning = (34..).map(Morning::new).find(|it| swarms(it)[0] != swarms(it)[1]).unwrap();
+    morning.night(Change::Enrolment);
+    let [_, of_list] = swarms(&morning);
+    let (world, worker) = (&mut morning.org.world, morning.sleeper);
+    of_list.into_iter().for_each(|node| world.power_cut(node));
+    world.set_online(worker, true);
+    world.request(worker, ask::Fetch { ticket: None }).unwrap();
+    world.run(Duration::from_secs(10));
+    morning.check_book();
+}
+
+fn stored(world: &World, worker: Worker, seen: usize) -> usize {
+    world.events(worker)[seen..].iter().filter(|event| matches!(event, Event::Delivered { .. })).count()
+}
