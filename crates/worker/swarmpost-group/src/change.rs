@@ -123,6 +123,17 @@ impl Group {
         self.change_by(&Plan::after(self, me, oldest), intents, random)
     }
 
+    /// The same for a team or an all-staff list, as its `registrar`.
+    pub fn change_as_registrar(
+        &self,
+        registrar: &DeviceKeys,
+        intents: &[Intent],
+        random: &mut impl CryptoRng,
+    ) -> Option<Changed> {
+        let plan = Plan { registrar: Some(registrar.address()), ..Plan::after(self, registrar, 0) };
+        self.change_by(&plan, intents, random)
+    }
+
     pub(crate) fn change_by(
         &self,
         plan: &Plan,

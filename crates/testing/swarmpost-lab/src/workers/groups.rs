@@ -73,7 +73,11 @@ pub async fn found(depot: &Depot, people: &Population, groups: impl Iterator<Ite
 fn next(group: &Group, founder: &Identity, wishes: Vec<Wish>) -> Result<(Group, SigningKey)> {
     let made_at = group.held.id().number;
     let intents = Vec::from_iter(wishes.into_iter().map(|wish| Intent { id: rand::random(), made_at, wish }));
-    let changed = group.change(founder, &intents, 0, &mut system_random());
+    // Only all-staff is for announcements, and its registrar gives it no roll.
+    let changed = match group.state.announce {
+        true => group.change_as_registrar(founder, &intents, &mut system_random()),
+        false => group.change(founder, &intents, 0, &mut system_random()),
+    };
     let whole = changed.filter(|changed| changed.carried.len() == intents.len());
     let (held, key) = whole.and_then(|changed| changed.next).context("a group cannot be changed")?;
     Ok((Group::open(group.mailbox, held, founder, MembershipId::FIRST.leaf)?, key))

@@ -494,7 +494,8 @@ fn a_reader_who_has_a_revocation_before_the_lock_does_goes_on_checking_earlier_m
     let is_apart = |(org, [amina, zoe]): &(Org, [Worker; 2])| {
         let book = Registry::of(org.world.engine(org.registrar).store().identity()).organisation().book;
         let people = [*zoe, org.registrar].map(|worker| org.world.address(worker).mailbox());
-        let (map, list) = (&org.world.network().map, org.world.look(*zoe, |tx| tx.all_staff_mailbox()).unwrap());
+        let (map, list) =
+            (&org.world.network().map, org.world.look(*zoe, |tx| tx.all_staff_mailbox()).unwrap());
         let home = swarm_of(org, *amina)[0];
         people.iter().chain(&[book, list]).all(|other| !map.members(map.shard_of(other)).contains(&home))
     };
