@@ -3,7 +3,8 @@
 use swarmpost_client::Event;
 use swarmpost_client::social::testing::book_mailbox;
 use swarmpost_core::requests as ask;
-use swarmpost_sim::Sighted;
+use swarmpost_map::Duty;
+use swarmpost_sim::{Profile, Sighted};
 
 use super::costs::enrol;
 use super::*;
@@ -162,6 +163,52 @@ fn a_waking_takes_one_onion_for_each_mailbox_and_reads_the_book_only_if_it_has_c
             morning.check_book();
         }
     }
+}
+
+#[test]
+fn a_waking_after_a_week_renews_only_the_leases_that_no_post_has_renewed() {
+    let mut morning = Morning::new(35);
+    let mut week_later = |has_posts: bool| {
+        morning.org.world.leap(Duration::from_hours(8 * 24));
+        morning.org.world.settle();
+        morning.org.world.run(Duration::from_secs(60));
+        let waiting = if has_posts { morning.night(Change::None) } else { 0 };
+        let seen = morning.org.world.events(morning.sleeper).len();
+        morning.wake(Program::Sync, waiting);
+        let events = &morning.org.world.events(morning.sleeper)[seen..];
+        events.iter().filter(|event| matches!(event, Event::Path { duty: Duty::Send, .. })).count()
+    };
+    // The worker's list has no posts.
+    assert_eq!([week_later(true), week_later(false)], [1, 1 + 6]);
+}
+
+#[test]
+fn a_first_sync_shows_mail_long_before_it_has_a_large_book() {
+    let (mut org, [writer]) = Org::of(36, 2);
+    org.sheet.extend((1..4000).map(|place| format!("{place},Colleague {place},Goma,{TEAM}\n")));
+    org.import();
+    let newcomer = org.join(1);
+    org.world.sync(&[newcomer]);
+    org.world.disconnect_workers();
+    org.settle(&[writer]);
+    let (to, team) = (org.world.address(newcomer).0, org.key(writer, TEAM));
+    org.write(writer, to, "welcome");
+    org.write(writer, team, "the road is open");
+    org.write(org.registrar, org.key(org.registrar, "all-staff"), "good morning");
+
+    let Org { world, .. } = &mut org;
+    let (start, seen) = (world.time(), world.events(newcomer).len());
+    world.set_profile(newcomer, Profile { loss: 0.0, ..Profile::EDGE });
+    world.set_online(newcomer, true);
+    world.request(newcomer, ask::Fetch { ticket: None }).unwrap();
+    world.wait_for("the mail", PATIENCE, |world| stored(world, newcomer, seen) == 3);
+    let mail = world.time() - start;
+    world.wait_for("the book", PATIENCE, |world| world.look(newcomer, |tx| tx.colleagues("", 1)).len() == 1);
+    let book = world.time() - start;
+    assert!(
+        mail < Duration::from_secs(6) && book > 5 * mail,
+        "mail after {mail:?}, and the book after {book:?}"
+    );
 }
 
 #[test]

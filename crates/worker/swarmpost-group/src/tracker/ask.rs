@@ -34,7 +34,8 @@ impl Tracker {
         self.queue.intents > 0 || self.founding.is_some() || has_chore
     }
 
-    fn is_time_to_renew(&self, now: WallTime) -> bool {
+    /// Whether a week has passed since this device last saw to the record's lease.
+    pub fn is_time_to_renew(&self, now: WallTime) -> bool {
         let is_open = self.view.as_ref().is_none_or(|view| !view.state.closed);
         let cares = matches!(self.standing(), Standing::Member | Standing::Leaving | Standing::Left);
         cares && is_open && is_time_to_repeat(self.renewed_at, now)
@@ -58,6 +59,7 @@ impl Tracker {
             self.repeat_word();
             match self.standing() {
                 Standing::Left => self.leave(),
+                _ if cx.has_recent_post => {}
                 _ => self.send_again(cx.archive.held.id().number, Shelves::default()),
             }
         }

@@ -278,6 +278,8 @@ pub struct Context<'a, R> {
     pub hides_sign_out: bool,
     /// Whether posts of the worker's wait for the group.
     pub has_posts: bool,
+    /// Whether a post has renewed the record's lease within [`REPEAT_AFTER`]. It need be right only when a renewal is due.
+    pub has_recent_post: bool,
     /// Whether the worker has had other devices, or may have.
     pub has_other_devices: bool,
     /// The intents that were waiting when the device's store was last copied.

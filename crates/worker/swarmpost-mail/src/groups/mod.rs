@@ -170,6 +170,7 @@ impl Groups<'_> {
         let waived_before = tx.setting(setting(WAIVED, &key))?.unwrap_or_default();
         let (mut waived, posted) = (waived_before.clone(), self.posted_notes(&key)?);
         let has_posts = tx.outgoing().has_mail(&MailboxId(key))?;
+        let has_recent_post = kept.tracker.is_time_to_renew(tx.wall()) && self.has_recent_post(&key)?;
         let (value, mut effects) = tx.random(|random| {
             let mut cx = Context {
                 me: &me,
@@ -179,6 +180,7 @@ impl Groups<'_> {
                 waived: &mut waived,
                 hides_sign_out,
                 has_posts,
+                has_recent_post,
                 archive: &mut archive,
                 pieces: &mut tx.pieces(&key),
                 decisions: &mut decisions,

@@ -2,7 +2,7 @@
 
 use swarmpost_base::{MailboxId, PublicKey, Random};
 use swarmpost_envelope::Address;
-use swarmpost_group::tracker::{Ask, Context, Standing, Tracker};
+use swarmpost_group::tracker::{Ask, Context, Standing, Tracker, is_time_to_repeat};
 use swarmpost_group::{Cause, Wish};
 use swarmpost_store::Keys;
 use swarmpost_wire::keeping::Receipt;
@@ -218,6 +218,12 @@ impl Groups<'_> {
             }
             Ask::Put(put, key, None) => Task::new(name, mailbox, Op::PutRecord(put), Some(key)),
         }))
+    }
+
+    /// By its swarm's date. A device whose clock is far off finds none, and renews the lease itself.
+    pub(super) fn has_recent_post(self, key: &PublicKey) -> Result<bool> {
+        let last = self.0.db.messages().before(key, None, None, 1)?.pop();
+        Ok(last.and_then(|last| last.record.saved_at).is_some_and(|at| !is_time_to_repeat(at, self.0.wall())))
     }
 
     /// A removal never waits for that.
