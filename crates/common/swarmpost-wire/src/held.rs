@@ -1,7 +1,7 @@
 //! A record with its slots, and the rules by which it changes. Swarm members and workers' devices share them.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -20,6 +20,11 @@ use crate::record::{
 
 /// When a lock that comes back counts as offered: later than any time that it names.
 const UNKNOWN_TIME: WallTime = WallTime(u64::MAX);
+
+/// Most readers of a large record lack no more than so many of its last changes.
+const RECENT_RECORDS: u32 = 64;
+/// Fewer are soon searched.
+const MANY_SLOTS: usize = 4096;
 
 /// Unfinished uploads kept for one mailbox. Another pushes out the oldest.
 pub const UPLOADS_MAX: usize = 4;
@@ -229,7 +234,22 @@ pub struct Held {
     slots: Slots,
     lacking: Shelves,
     uploads: Vec<Upload>,
+    #[serde(skip)]
+    recent: Recent,
 }
+
+/// The slots that the last [`RECENT_RECORDS`] wrote, once a reader has asked. A crowd's answers then search only these.
+#[derive(Clone, Debug, Default)]
+struct Recent(OnceLock<Slots>);
+
+/// They follow from the rest of a [`Held`].
+impl PartialEq for Recent {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
+}
+
+impl Eq for Recent {}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Upload {
@@ -380,7 +400,8 @@ impl Held {
     /// The answer to `known`: one page at least. See [`RecordPage::oldest`] for `oldest`.
     pub fn pages(&self, known: &Known, oldest: u32) -> RecordPages {
         let shelves = Shelves(known.shelves.0 & !self.lacking.0);
-        let (record, slots, lacking) = (self.record.clone(), self.slots.clone(), self.lacking);
+        let (record, slots, lacking) =
+            (self.record.clone(), self.slots_after(known.id.number).clone(), self.lacking);
         RecordPages {
             record,
             slots,
@@ -393,6 +414,20 @@ impl Held {
             keeping: None,
             time: None,
         }
+    }
+
+    /// Some slots that include all which were written after record `number`.
+    fn slots_after(&self, number: u32) -> &Slots {
+        // A reader who has no record wants them all, and a first record may have them all.
+        let floor = self.id.number.saturating_sub(RECENT_RECORDS).max(1);
+        if number < floor || self.slots.0.values().map(|shelf| shelf.len()).sum::<usize>() < MANY_SLOTS {
+            return &self.slots;
+        }
+        self.recent.0.get_or_init(|| {
+            let mut recent = Slots::default();
+            self.slots.since(floor, Shelves::ALL).for_each(|slot| recent.put(slot));
+            recent
+        })
     }
 
     /// Whether a send that names `record`, in an onion signed by `signer`, may store items. The leader asks this of
@@ -519,7 +554,7 @@ impl Held {
             lacking = if whole { lacking } else { lacking.with(shelf) };
         }
         let uploads = self.uploads.into_iter().filter(|upload| upload.number >= id.number).collect();
-        Self { record: Some(record), id, slots, lacking, uploads }
+        Self { record: Some(record), id, slots, lacking, uploads, recent: Recent::default() }
     }
 
     /// Whether it is signed, and has the shelves by which the others are checked.
@@ -572,5 +607,36 @@ impl Held {
         self.uploads.drain(..self.uploads.len().saturating_sub(UPLOADS_MAX - 1));
         self.uploads.push(upload);
         Ok(Vec::new())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::record::Record;
+
+    #[test]
+    fn a_large_record_answers_every_reader_with_just_the_slots_that_they_lack() {
+        let next = |held: Held, indexes: std::ops::Range<u32>| {
+            let (number, (sums, body, extras)) = (held.id().number + 1, Default::default());
+            let record = Record { number, reader: PublicKey([0; 32]), poster: None, sums, body, extras };
+            let slots = indexes.map(|index| Slot { shelf: 5, index, written: number, data: Bytes::new() });
+            // No sum names the shelf.
+            Held { lacking: Shelves::default(), ..held.followed_by(SignedRecord::unsigned(record), slots) }
+        };
+        let mut held = next(Held::default(), 0..MANY_SLOTS as u32);
+        for change in 0..RECENT_RECORDS + 3 {
+            held = next(held, 7 * change..7 * change + 10);
+            let last = held.id().number;
+            for number in [0, 1, 2, 3, 4, 5, last - 1, last] {
+                let known = Known { id: RecordId { number, ..RecordId::default() }, shelves: Shelves::ALL };
+                assert!(
+                    held.pages(&known, 0)
+                        .flat_map(|page| page.slots)
+                        .eq(held.slots.since(number, Shelves::ALL))
+                );
+            }
+            assert!(held.slots_after(last - 1).bytes() < held.slots.bytes() / 8);
+        }
     }
 }
