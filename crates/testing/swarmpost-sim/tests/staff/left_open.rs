@@ -41,6 +41,8 @@ fn is_answer_counted(signs_out: bool) -> bool {
     org.world.run(Duration::from_secs(30));
     home.iter().for_each(|&node| org.world.start(node));
     org.world.settle();
+    // The middles have yet to dial those nodes again, and a sync does not wait for a lock that it cannot reach.
+    org.world.run(Duration::from_secs(10));
     org.board_on(org.registrar).people.iter().any(|one| one.state == Safety::Safe && !one.signed_out)
 }
 
