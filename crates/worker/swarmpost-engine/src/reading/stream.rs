@@ -41,8 +41,8 @@ impl Stream {
         spare: bool,
     ) {
         let (mailbox, is_routine) = (stored.mailbox, self.exchange.extras.get(ROUTINE).is_some());
-        let is_small =
-            stored.record.is_some_and(|known| known.shelves.0.count_ones() <= SHELVES_OF_SMALL_GROUP);
+        // A member of a large group may ask for as few shelves, but only its first 1,024 ask for these.
+        let is_small = stored.record.is_some_and(|known| known.shelves.0 >> SHELVES_OF_SMALL_GROUP == 0);
         let aim = match stored.shared {
             true if is_routine && is_small && !fetch.follow => Aim::SoleLeader,
             true => Aim::Any,
