@@ -50,6 +50,7 @@ class Client:
         file: StrPath | None = None,
         id: str | None = None,
         urgent: bool = False,
+        reply: int | None = None,
         revise: bool = False,
         keep_location: bool = False,
         wait: bool = True,
@@ -57,11 +58,11 @@ class Client:
     ) -> Message:
         """Returns once the message is saved, or with `wait=False` once it is queued and has been tried.
 
-        With `revise`, other words under an `id` that has been used correct its message.
+        `reply` is the row that it answers. With `revise`, other words under an `id` that has been used correct its message.
         """
         id = new_id() if id is None else id
         given = options(file=file, id=id, urgent=urgent, keep_location=keep_location, wait=wait, timeout=timeout)
-        given += options(revise=revise)
+        given += options(reply=reply, revise=revise)
         try:
             # An argument has a limit, so the text goes by standard input, and that rules `--` out.
             # A space, which the program trims, keeps a name from being taken for an option.

@@ -27,6 +27,7 @@ class Draft:
     file: StrPath | None = None
     id: str = field(default_factory=new_id)
     urgent: bool = False
+    reply: int | None = None
 
 
 @dataclass(frozen=True)
@@ -55,6 +56,16 @@ class Revised:
 
 
 @dataclass(frozen=True)
+class Quote:
+    row: int | None
+    """`None` if that message is not on this device."""
+    id: str
+    text: str
+    superseded: bool
+    withdrawn: bool
+
+
+@dataclass(frozen=True)
 class Message:
     row: int
     id: str
@@ -75,6 +86,7 @@ class Message:
     revised_by: int | None
     revises: Revised | None
     """For a correction or a withdrawal, the message of this sender's that it changes."""
+    reply_to: Quote | None
     written_at: int
     disappears_after: int | None
     state: State
@@ -219,8 +231,9 @@ def typed(kind: type[Value], line: Line) -> Value:
     if issubclass(kind, Message):
         file = line["file"] and typed(File, line["file"])
         revises = line["revises"] and typed(Revised, line["revises"])
+        reply_to = line["reply_to"] and typed(Quote, line["reply_to"])
         sender = {"sender": line["from"], "sender_name": line["from_name"]}
-        line = {"kind": "message"} | line | sender | {"file": file, "revises": revises}
+        line = {"kind": "message"} | line | sender | {"file": file, "revises": revises, "reply_to": reply_to}
     if issubclass(kind, RollCall):
         answer = line["answer"] and typed(Answer, line["answer"])
         line = line | {"sender": line["from"], "sender_name": line["from_name"], "answer": answer}

@@ -76,6 +76,14 @@ class Wheel(unittest.TestCase):
         self.assertTrue(all(message.withdrawn for message in earlier) and last.revises and last.revises.id == "-7")
         self.assertRaises(BadInput, self.bob.withdraw, 1)
 
+    def test_a_reply_names_its_message(self) -> None:
+        self.ann.send("Bob", "Fuel?", id="q1")
+        [question] = mail(self.bob, 1)
+        self.bob.send(question.sender, "Yes", reply=question.row)
+        self.bob.send_many([Draft(question.sender, "Plenty", reply=question.row)])
+        quotes = [(it.reply_to.id, it.reply_to.text) for it in mail(self.ann, 2) if it.reply_to]
+        self.assertEqual(quotes, [("q1", "Fuel?")] * 2)
+
     def test_a_roll_call_is_corrected_and_closed(self) -> None:
         calls = self.ann.roll_calls
         self.bob.add_contact("Ann", self.ann.address())

@@ -28,3 +28,7 @@ An urgent correction would also have stayed unseen until the backlog reached its
 **The first message's label as the correction's own.** Labels take part in the search for repeats. Going from A to B, back to A and to B again would have lost the last correction as a repeat.
 
 **Corrections of any length.** A long text travels in parts, which low-data mode holds back. The old words would then be gone before the new ones had come. A correction fits one head.
+
+**A reply that carries its quote.** The quote would outlive its message's timer and withdrawal, and its sender could forge it. A reply has only the 48 bytes of a name. The cost is that a reader who lacks the message sees no quote.
+
+**A quote that follows corrections.** "Agreed" under NORTH would then stand under SOUTH. A reply names the version that its author saw, and its quote says that this no longer stands.

@@ -32,6 +32,7 @@ struct Written {
     file: Option<PathBuf>,
     id: Option<Value>,
     urgent: Option<bool>,
+    reply: Option<Row>,
 }
 
 /// A line's number, and its message.
@@ -47,7 +48,8 @@ struct Tally {
 pub async fn send_lines(session: &Session, send: Send) -> anyhow::Result<()> {
     let (client, output, delivery) = (session.offline()?, session.output, send.delivery);
     let (ready, mut lines) = mpsc::channel(COMMIT_LINES_MAX);
-    let reading = tokio::task::spawn_blocking(move || read_lines(&send, &ready));
+    let asking = client.clone();
+    let reading = tokio::task::spawn_blocking(move || read_lines(&asking, &send, &ready));
     let (mut tally, mut batch) = (Tally::default(), Vec::new());
     let queueing = async {
         while lines.recv_many(&mut batch, COMMIT_LINES_MAX).await > 0 {
@@ -140,7 +142,7 @@ fn queue(client: &Handle, output: Output, batch: Vec<Numbered>, tally: &mut Tall
     Ok(())
 }
 
-fn read_lines(send: &Send, ready: &mpsc::Sender<Numbered>) -> io::Result<()> {
+fn read_lines(client: &Handle, send: &Send, ready: &mpsc::Sender<Numbered>) -> io::Result<()> {
     let decoded = DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(io::stdin());
     let (mut input, mut ahead_bytes) = (BufReader::new(decoded), 0);
     for number in 1.. {
@@ -152,7 +154,7 @@ fn read_lines(send: &Send, ready: &mpsc::Sender<Numbered>) -> io::Result<()> {
                 Err(anyhow::anyhow!("it is too long: a message holds at most 25 MiB"))
             }
             _ if line.trim_ascii().is_empty() => continue,
-            _ => compose(send, &line),
+            _ => compose(client, send, &line),
         };
         ahead_bytes += post.as_ref().map_or(0, |post| line.len() + post.packed.message().data.len());
         if ready.blocking_send((number, post)).is_err() {
@@ -166,11 +168,11 @@ fn read_lines(send: &Send, ready: &mpsc::Sender<Numbered>) -> io::Result<()> {
     Ok(())
 }
 
-fn compose(send: &Send, line: &[u8]) -> anyhow::Result<Post> {
+fn compose(client: &Handle, send: &Send, line: &[u8]) -> anyhow::Result<Post> {
     // Its own count of lines would only mislead.
     let misread =
         |error: serde_json::Error| anyhow::anyhow!(error.to_string().replace(" line 1 column ", " column "));
-    let Written { to, text, file, id, urgent } =
+    let Written { to, text, file, id, urgent, reply } =
         serde_json::from_slice(line.trim_ascii_end()).map_err(misread)?;
     let label = match id {
         None => None,
@@ -183,8 +185,14 @@ fn compose(send: &Send, line: &[u8]) -> anyhow::Result<Post> {
     if text.is_empty() && file.is_none() {
         bail!("it has neither `text` nor `file`");
     }
+    let about = reply.map(|row| client.call(ask::ReplyTo { to: Who::Named(to.clone()), row })).transpose()?;
     let kind = if label.is_some() { send.kind() } else { Kind::Message };
-    let message =
-        Message { text, kind, urgent: urgent.unwrap_or(send.urgent), ..attach(send, file.as_deref())? };
+    let message = Message {
+        text,
+        kind,
+        about,
+        urgent: urgent.unwrap_or(send.urgent),
+        ..attach(send, file.as_deref())?
+    };
     Ok(Post { to: Who::Named(to), packed: Packed::with_compression(&message, !send.no_compress)?, label })
 }

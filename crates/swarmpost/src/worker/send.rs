@@ -57,10 +57,13 @@ pub struct Send {
     /// Any name for this message. However often it is sent under the same one, it is shown once
     #[arg(long, allow_hyphen_values = true, group = "ids")]
     id: Option<String>,
+    /// Answer the message with this number, which readers then see quoted
+    #[arg(long, value_name = "ROW", conflicts_with = "json_lines")]
+    reply: Option<i64>,
     /// If --id has been used for other words, correct that message
     #[arg(long, requires = "ids", conflicts_with_all = ["file", "photo"])]
     revise: bool,
-    /// Send a message for each line of standard input: an object with `to`, and any of `text`, `file`, `id` and `urgent`
+    /// Send a message for each line of standard input: an object with `to`, and any of `text`, `file`, `id`, `urgent` and `reply`
     #[arg(long, groups = ["files", "ids"], conflicts_with_all = ["to", "text", "photo", "id"])]
     json_lines: bool,
     #[command(flatten)]
@@ -130,7 +133,11 @@ pub async fn send(session: &Session, mut send: Send) -> anyhow::Result<()> {
         send.text = Some(text.to_owned());
         send.file.pop();
     }
-    let messages = compose(&send).map_err(|error| Exit::BadInput.because(error))?;
+    let mut messages = compose(&send).map_err(|error| Exit::BadInput.because(error))?;
+    if let Some(row) = send.reply.map(Row) {
+        let to = ask::Who::Named(send.to.clone().unwrap_or_default());
+        messages[0].about = Some(session.offline()?.call(ask::ReplyTo { to, row })?);
+    }
     let mut rows = Vec::new();
     queue_and_report(session, &send, &messages, &mut rows).await.map_err(|error| tell_queued(&rows, error))
 }

@@ -3,7 +3,7 @@
 use indicatif::DecimalBytes;
 use jiff::{Timestamp, tz::TimeZone};
 use swarmpost_base::WallTime;
-use swarmpost_client::social::{Doubt, FileState, Line, LineState};
+use swarmpost_client::social::{Doubt, FileState, Line, LineState, Quote};
 use swarmpost_client::{Error, Kind, Row};
 
 /// A heading, and under it the text. That is indented, so that nothing in it can pass for another message's heading.
@@ -43,6 +43,7 @@ pub fn message(line: &Line, path: Option<&str>) -> String {
     heading.extend(line.revised_by.map(|row| format!(": see #{row}")));
     heading
         .extend(line.former_text.iter().flat_map(|text| text.lines()).map(|text| format!("\n  was: {text}")));
+    heading.extend(line.reply_to.as_ref().map(quote));
     let file = line.file.as_ref().map(|file| {
         let place = match (file.state, path, file.expires_at) {
             (_, Some(path), _) => path.to_owned(),
@@ -63,6 +64,17 @@ pub fn message(line: &Line, path: Option<&str>) -> String {
     });
     heading.extend(line.text.lines().map(|text| format!("\n    {text}")).chain(file));
     heading
+}
+
+fn quote(quote: &Quote) -> String {
+    let words = match &quote.file {
+        _ if quote.row.is_none() => String::new(),
+        _ if quote.withdrawn => ", which is withdrawn".into(),
+        _ if quote.superseded => ", which no longer stands".into(),
+        Some(name) if quote.text.is_empty() => format!(": {name}"),
+        _ => format!(": {}", Vec::from_iter(quote.text.split_whitespace()).join(" ")),
+    };
+    format!("\n  > in reply to {}{words}", named(quote.row))
 }
 
 fn named(row: Option<Row>) -> String {

@@ -67,3 +67,15 @@ fn a_withdrawn_file_is_not_saved_and_its_copy_can_still_be_deleted() {
     let order = amina.json(&["roll-call", "start", "team", "Leave", "--wait"])[0]["row"].to_string();
     amina.fails(&["correct", &order, "Stay"], 2, "roll-call correct");
 }
+
+#[test]
+fn a_reply_is_printed_with_its_quote() {
+    let world = World::running();
+    let [amina, bosco] = pair(&world);
+    amina.send("Bosco", "Is there\nfuel?");
+    after(&bosco, &json!("start"), 1);
+    bosco.fails(&["send", &bosco.address, "Yes", "--reply", "1"], 2, "not a message of that conversation");
+    bosco.ok(&["send", "Amina", "Yes", "--reply", "1", "--wait"]);
+    assert_eq!(after(&amina, &json!("start"), 1)[0]["reply_to"]["row"], 1);
+    assert!(amina.ok(&["history", "Bosco"]).contains("\n  > in reply to #1: Is there fuel?\n    Yes"));
+}

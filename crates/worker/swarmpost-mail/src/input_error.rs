@@ -247,4 +247,7 @@ pub enum InputError {
     /// No message has had the label.
     #[error("this device knows no message of yours with that ID in that conversation")]
     UnknownId,
+    /// Nobody else could find the message that the reply names.
+    #[error("#{0} is not a message of that conversation")]
+    NotInConversation(Row),
 }

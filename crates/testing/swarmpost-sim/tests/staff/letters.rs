@@ -90,3 +90,37 @@ fn a_loss_brings_no_words_back_without_their_correction() {
         assert_eq!(org.standing(zoe, his), (!is_deleted).then_some("south").as_slice(), "{is_post}");
     }
 }
+
+#[test]
+fn a_reply_finds_its_message_on_every_device_after_a_loss_and_never_names_a_thief() {
+    for is_post in [false, true] {
+        let (mut org, [laptop, zoe]) = Org::of(4423, 1);
+        let (phone, [hers, his]) = (link(&mut org, laptop).unwrap(), org.keys([laptop, zoe], is_post));
+        let swarms = org.world.back_up_swarms();
+        let reply = |org: &mut Org| {
+            org.try_sync(zoe);
+            let row = org.lines(zoe, his).pop().unwrap().row;
+            org.act(zoe, |tx| {
+                tx.post(&his, Message { about: Some(tx.reply_to(&his, row)?), ..Message::text("yes") }, None)
+            });
+        };
+        org.write(laptop, hers, "fuel?");
+        reply(&mut org);
+        org.lose_all_since(|world| world.restore_swarms(&swarms));
+        [zoe, zoe, laptop, laptop, phone, laptop, phone].into_iter().for_each(|it| org.try_sync(it));
+        let quote = |org: &Org, device, key| {
+            org.lines(device, key).into_iter().rev().find_map(|it| it.reply_to).unwrap()
+        };
+        assert_eq!([laptop, phone].map(|device| quote(&org, device, hers).text), ["fuel?"; 2]);
+        assert_eq!(quote(&org, zoe, his).from_name.as_deref(), Some("Amina"));
+        if !is_post {
+            org.world.command(phone, |tx| tx.post(&hers, Message::text("forged"), None)).unwrap();
+            assert!(org.sign_out(laptop, false));
+            org.world.run(Duration::from_mins(2));
+            org.try_sync(phone);
+            reply(&mut org);
+            let quote = quote(&org, zoe, his);
+            assert_eq!((&*quote.text, quote.from_name), ("forged", None));
+        }
+    }
+}

@@ -3,7 +3,7 @@
 use swarmpost_base::PublicKey;
 use swarmpost_envelope::{Kind, Message, PHOTO_FILE_BYTES_MAX, Packed};
 use swarmpost_mail::social::{InputError, Preparation, Problem, Unqueued};
-use swarmpost_mail::{Error, Result, Row, Tx};
+use swarmpost_mail::{Error, MessageRef, Result, Row, Tx};
 
 use super::Who;
 use crate::request::{commands, queries};
@@ -22,6 +22,11 @@ queries!(
             .into_iter()
             .filter(|row| conversation.is_none_or(|key| is_for(*row, key)))
             .collect())
+    }
+
+    /// What a reply to a message of that conversation gives as its `about`.
+    fn ReplyTo(tx: &Tx, to: Who, row: Row) -> Result<MessageRef> {
+        tx.reply_to(&to.recipient(tx)?, row)
     }
 
     /// The messages that wait to be prepared, or could not be, in the order written.

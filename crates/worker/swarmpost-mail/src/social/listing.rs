@@ -10,7 +10,7 @@ use swarmpost_wire::mail::Refusal;
 
 use crate::people::contacts::About;
 
-use super::{Doubt, InputError, Leaving, Membership, NAME_MOVED, Revised};
+use super::{Doubt, InputError, Leaving, Membership, NAME_MOVED, Quote, Revised};
 use crate::{Entry, Kind, Loss, Result, Row, State, Tx};
 
 /// Counting further would make the list slow, and tell nobody anything.
@@ -45,7 +45,7 @@ pub struct Conversation {
     pub unread: u32,
     /// Whether an unread message is urgent. A stranger's never is.
     pub urgent: bool,
-    /// The latest message, with only the start of its text.
+    /// The latest message, with only the start of its text, and no quote.
     pub last: Option<Line>,
     /// Present for a group.
     pub group: Option<GroupSummary>,
@@ -134,6 +134,8 @@ pub struct Line {
     pub revised_by: Option<Row>,
     /// For a correction or a withdrawal, the message that it changes.
     pub revises: Option<Revised>,
+    /// For a reply, the message that it answers.
+    pub reply_to: Option<Quote>,
     /// The seconds that it stays once it is read, or has left the outbox.
     pub disappears_after: Option<u32>,
     /// By the sender's clock.
@@ -267,10 +269,7 @@ impl Tx<'_> {
 
     fn conversation(&self, key: PublicKey, about: About) -> Result<Conversation> {
         let unread = self.db.messages().unread_count(&key, UNREAD_MAX)?;
-        let last = self.thread(&key, None, 1)?.pop().map(|mut entry| {
-            entry.message.text = entry.message.text.chars().take(PREVIEW_CHARACTERS).collect();
-            self.as_it_stands(&entry, self.line_of_head(&entry)?)
-        });
+        let last = self.thread(&key, None, 1)?.pop().map(|entry| self.brief_line(entry));
         let group = about.group.map(|group| self.group_summary(&key, group)).transpose()?;
         let request = self.is_request(&key, &about)?;
         Ok(Conversation {
@@ -292,7 +291,14 @@ impl Tx<'_> {
 
     /// A message as it now stands, with its names filled in, and all of its text if that is on the device.
     pub fn line(&self, entry: Entry) -> Result<Line> {
-        self.as_it_stands(&entry, self.line_as_written(&entry)?)
+        let line = self.as_it_stands(&entry, self.line_as_written(&entry)?)?;
+        Ok(Line { reply_to: if line.withdrawn { None } else { self.quote_in(&entry)? }, ..line })
+    }
+
+    /// The same with only the start of its text, and no quote.
+    pub(super) fn brief_line(&self, mut entry: Entry) -> Result<Line> {
+        entry.message.text = entry.message.text.chars().take(PREVIEW_CHARACTERS).collect();
+        self.as_it_stands(&entry, self.line_of_head(&entry)?)
     }
 
     /// Adds what other letters say of it.
@@ -366,6 +372,7 @@ impl Tx<'_> {
             former_text: None,
             revised_by: None,
             revises: None,
+            reply_to: None,
             disappears_after: self.timers().of(entry.row, entry.id)?,
             written_at: entry.stamp.written_at,
             state: LineState::of(&entry.state),

@@ -7,6 +7,7 @@ mod lost;
 mod missed;
 mod needs;
 mod progress;
+mod quotes;
 pub(crate) mod search;
 pub mod testing;
 #[cfg(test)]
@@ -44,6 +45,7 @@ pub use listing::{Conversation, File, FileState, GroupSummary, Line, LineState, 
 pub use missed::Missed;
 pub use needs::{Need, NeedKind};
 pub use progress::Progress;
+pub use quotes::Quote;
 pub use swarmpost_store::{Preparation, Problem, Unqueued};
 pub use swarmpost_wire::mail::Room;
 

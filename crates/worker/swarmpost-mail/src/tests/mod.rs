@@ -11,6 +11,7 @@ mod labels;
 mod layers;
 mod lost;
 mod packing;
+mod quotes;
 mod relations;
 mod revisions;
 mod room;
