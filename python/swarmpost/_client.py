@@ -58,7 +58,8 @@ class Client:
     ) -> Message:
         """Returns once the message is saved, or with `wait=False` once it is queued and has been tried.
 
-        `reply` is the row that it answers. With `revise`, other words under an `id` that has been used correct its message.
+        `reply` is the row that it answers.
+        With `revise`, other words under an `id` that has been used correct its message.
         """
         id = new_id() if id is None else id
         given = options(file=file, id=id, urgent=urgent, keep_location=keep_location, wait=wait, timeout=timeout)
@@ -109,6 +110,19 @@ class Client:
         which = [str(message)] if isinstance(message, int) else options(to=message[0], id=message[1])
         outcome = self._program.run("withdraw", *which, *options(wait=wait, timeout=timeout))
         return typed(Message, (outcome.of("sent") or outcome.of("cancelled"))[0])
+
+    def got_it(self, row: int, *, wait: bool = True, timeout: int | None = None) -> None:
+        """Tells the sender of an urgent message that a person has it. Call it only for a person's action."""
+        self._program.run("got-it", str(row), *options(wait=wait, timeout=timeout))
+
+    def resend(self, row: int) -> Message:
+        """Queues a message again that has expired or was lost. It goes at any later call that connects."""
+        return typed(Message, self._program.run("resend", str(row)).of("message")[0])
+
+    def history(self, who: str, *, limit: int | None = None, before: int | None = None) -> list[Message]:
+        """A conversation's last messages as they now stand, oldest first. It does not connect."""
+        outcome = self._program.run("history", *options(limit=limit, before=before), "--", who)
+        return [typed(Message, line) for line in outcome.of("message")]
 
     def follow(self, after: str = "start", *, downloads: StrPath | None = None) -> Generator[Received, None, None]:
         """All mail after that token, and then each message as it arrives. It waits out any outage."""

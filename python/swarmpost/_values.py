@@ -90,6 +90,9 @@ class Message:
     written_at: int
     disappears_after: int | None
     state: State
+    receipt: Literal["delivered", "acknowledged", "expired"] | None
+    may_acknowledge: bool
+    may_resend: bool
     resend: State | None
     reason: str | None
     file: File | None

@@ -84,6 +84,15 @@ class Wheel(unittest.TestCase):
         quotes = [(it.reply_to.id, it.reply_to.text) for it in mail(self.ann, 2) if it.reply_to]
         self.assertEqual(quotes, [("q1", "Fuel?")] * 2)
 
+    def test_got_it_confirms_earlier_mail_too(self) -> None:
+        self.ann.send("Bob", "Report")
+        order = self.ann.send("Bob", "Leave", urgent=True)
+        self.bob.got_it(mail(self.bob, 2)[1].row)
+        while self.ann.history("Bob")[1].receipt is None:
+            list(self.ann.fetch())
+        self.assertEqual([message.receipt for message in self.ann.history("Bob")], ["delivered", "acknowledged"])
+        self.assertRaises(BadInput, self.ann.resend, order.row)
+
     def test_a_roll_call_is_corrected_and_closed(self) -> None:
         calls = self.ann.roll_calls
         self.bob.add_contact("Ann", self.ann.address())

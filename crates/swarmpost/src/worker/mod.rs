@@ -66,6 +66,13 @@ pub enum Command {
     Correct(revise::Correct),
     /// Take a message of yours back, from everybody who has it
     Withdraw(revise::Withdraw),
+    /// Tell the sender of an urgent message that you have it
+    GotIt {
+        /// Its number, from `fetch` or `history`
+        row: i64,
+        #[command(flatten)]
+        delivery: send::Delivery,
+    },
     /// Fetch new messages, and print them
     Fetch(fetch::Fetch),
     /// Connect, send and fetch all that waits, and hang up
@@ -110,7 +117,7 @@ pub enum Command {
         /// Its number, from `outbox`
         row: i64,
     },
-    /// Send a message again that the network may have lost
+    /// Send a message again that has expired, or that the network may have lost
     Resend {
         /// Its number, from `sync` or `history`
         row: i64,
@@ -206,6 +213,7 @@ async fn dispatch(command: Command, session: &Session) -> anyhow::Result<()> {
         Command::Send(send) => send::send(session, send).await,
         Command::Correct(given) => revise::correct(session, given).await,
         Command::Withdraw(given) => revise::withdraw(session, given).await,
+        Command::GotIt { row, delivery } => send::got_it(session, Row(row), delivery).await,
         Command::Fetch(fetch) => fetch::fetch(session, fetch).await,
         Command::Sync(patience) => link::sync(session, patience).await,
         Command::Ui { port } => page::serve(session, port, false).await,

@@ -215,6 +215,12 @@ async fn queue_and_report(
         .collect()
 }
 
+pub async fn got_it(session: &Session, row: Row, delivery: Delivery) -> anyhow::Result<()> {
+    let client = session.offline()?;
+    let receipt = client.call(ask::Acknowledge { row }).map_err(doubt_queueing)?;
+    send_queued(session, &client, delivery, receipt).await
+}
+
 /// Does for a letter that another command has queued what `send` does for a message.
 pub async fn send_queued(
     session: &Session,

@@ -3,7 +3,7 @@
 use indicatif::DecimalBytes;
 use jiff::{Timestamp, tz::TimeZone};
 use swarmpost_base::WallTime;
-use swarmpost_client::social::{Doubt, FileState, Line, LineState, Quote};
+use swarmpost_client::social::{Doubt, FileState, Line, LineState, Quote, Receipt};
 use swarmpost_client::{Error, Kind, Row};
 
 /// A heading, and under it the text. That is indented, so that nothing in it can pass for another message's heading.
@@ -34,6 +34,7 @@ pub fn message(line: &Line, path: Option<&str>) -> String {
     };
     heading.extend(line.disappears_after.map(|seconds| format!("  (disappears after {})", period(seconds))));
     heading += if line.urgent && !line.superseded { "  URGENT" } else { "" };
+    heading.extend(line.may_acknowledge.then(|| format!("  (confirm with `swarmpost got-it {}`)", line.row)));
     heading += match (line.superseded, line.withdrawn, &line.former_text) {
         (false, ..) => "",
         (_, true, _) => "  WITHDRAWN",
@@ -91,6 +92,14 @@ pub fn period(seconds: u32) -> String {
 pub fn state(line: &Line) -> String {
     let latest = latest_state(line);
     match (line.resend, &line.reason) {
+        _ if let Some(receipt) = line.receipt => match receipt {
+            Receipt::Delivered => "delivered".into(),
+            Receipt::Acknowledged => "delivered, and they said \"Got it\"".into(),
+            Receipt::Expired if line.may_resend => {
+                format!("expired, not confirmed; `swarmpost resend {}` sends it again", line.row)
+            }
+            Receipt::Expired => "expired, not confirmed".into(),
+        },
         (None, _) => latest,
         (Some(LineState::Unknown), Some(reason)) if line.sending_again => format!("sending again: {reason}"),
         _ if line.sending_again => format!("sending again, but {latest}"),

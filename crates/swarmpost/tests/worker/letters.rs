@@ -79,3 +79,19 @@ fn a_reply_is_printed_with_its_quote() {
     assert_eq!(after(&amina, &json!("start"), 1)[0]["reply_to"]["row"], 1);
     assert!(amina.ok(&["history", "Bosco"]).contains("\n  > in reply to #1: Is there fuel?\n    Yes"));
 }
+
+#[test]
+fn got_it_is_offered_and_reaches_the_sender() {
+    let world = World::running();
+    let [amina, bosco] = pair(&world);
+    amina.send("Bosco", "Report");
+    amina.ok(&["send", "Bosco", "Leave", "--urgent", "--wait"]);
+    after(&bosco, &json!("start"), 2);
+    assert!(bosco.ok(&["history", "Amina"]).contains("`swarmpost got-it 2`"));
+    bosco.fails(&["got-it", "1"], 2, "not an urgent message");
+    bosco.ok(&["got-it", "2", "--wait"]);
+    eventually(|| {
+        amina.fetch().is_empty() && amina.json(&["history", "Bosco"])[1]["receipt"] == "acknowledged"
+    });
+    assert!(amina.ok(&["history", "Bosco"]).contains("(delivered)\n    Report"));
+}

@@ -5,7 +5,7 @@ use swarmpost_base::{MailboxId, MessageId, PublicKey, Signature, SigningKey, cod
 use swarmpost_wire::mail::{Item, ItemKind};
 
 use crate::letter::{self, decode_prefix};
-use crate::{Address, Content, DeviceKeys, GroupKeys, Message, OpenError, Packed, SealError, Stamp};
+use crate::{Address, Content, DeviceKeys, GroupKeys, Message, OpenError, Packed, Run, SealError, Stamp};
 
 /// The high half is the version, and the low half the suite: HPKE to a person, and AES-256-GCM-SIV to a group.
 const FIRST_BYTE: u8 = 0x21;
@@ -56,6 +56,8 @@ pub struct Opened {
     pub former_endorser: Option<PublicKey>,
     /// Its conversation's timer, as its sender knew it, if one has ever been set.
     pub timer: Option<Timer>,
+    /// Its recipient's letters that its sender has had.
+    pub receipts: Vec<Run>,
     /// What it says.
     pub content: Content,
 }
@@ -71,7 +73,7 @@ pub struct Timer {
 
 /// What a letter says after its content.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Postscript {
+pub struct Postscript<'a> {
     /// See [`Opened::record`].
     pub record: u32,
     /// See [`Opened::lag_seconds`].
@@ -82,6 +84,8 @@ pub struct Postscript {
     pub is_moving: bool,
     /// See [`Opened::timer`].
     pub timer: Option<Timer>,
+    /// See [`Opened::receipts`].
+    pub receipts: &'a [Run],
 }
 
 /// Seals `message` in one go, and uncompressed, so that its size is known. Returns the items to send: any parts, then the head.

@@ -14,7 +14,7 @@ pub enum Kind {
     Message,
     /// It only brings its conversation's timer, which its author has just changed.
     Timer,
-    /// Its author has had the letter that it is about.
+    /// Its author has said "Got it" to the letter that it is about.
     Receipt,
     /// New words for the message that it is about, from that message's author.
     Correction,
@@ -33,8 +33,6 @@ pub struct Rules {
     pub is_kept: bool,
     /// It goes to the worker's other devices, and into backups.
     pub is_copied: bool,
-    /// Unless it is urgent, it leaves only with the next letter to the same mailbox, so that its time shows nothing.
-    pub may_wait: bool,
 }
 
 impl Kind {
@@ -49,12 +47,12 @@ impl Kind {
 
     /// The table.
     pub const fn rules(self) -> Rules {
-        let [is_shown, notifies, is_kept, is_copied, may_wait] = match self {
-            Self::Message | Self::Correction | Self::Withdrawal => [true, true, true, true, false],
-            Self::Timer => [false, false, false, false, false],
-            Self::Receipt => [false, false, true, true, true],
+        let [is_shown, notifies, is_kept, is_copied] = match self {
+            Self::Message | Self::Correction | Self::Withdrawal => [true, true, true, true],
+            Self::Timer => [false, false, false, false],
+            Self::Receipt => [false, false, true, true],
         };
-        Rules { is_shown, notifies, is_kept, is_copied, may_wait }
+        Rules { is_shown, notifies, is_kept, is_copied }
     }
 }
 

@@ -9,8 +9,8 @@ use swarmpost_base::{
 use swarmpost_pack::{Codec, Dictionary, is_preview};
 
 use crate::{
-    Address, Content, Kind, Manifest, Message, MessageRef, OpenError, Opened, Packing, Postscript, Stamp,
-    Timer,
+    Address, Content, Kind, Manifest, Message, MessageRef, OpenError, Opened, Packing, Postscript, RUNS_MAX,
+    Run, Stamp, Timer,
 };
 
 /// How many variants [`Said`] has.
@@ -41,6 +41,8 @@ const ENDORSEMENTS: [Extra<Endorsement>; 2] = [Extra::new(1), Extra::new(3)];
 const TIMER: Extra<Timer> = Extra::new(2);
 /// See [`Message::purpose`]. There is always room for it.
 const PURPOSE: Extra<(u8, Option<MessageRef>)> = Extra::new(4);
+/// See [`Opened::receipts`].
+const RECEIPTS: Extra<Vec<Run>> = Extra::new(5);
 
 type Endorsement = (PublicKey, Signature);
 
@@ -102,7 +104,7 @@ struct FirstVersion {
 pub(crate) fn encode(
     from: &Address,
     stamp: Stamp,
-    Postscript { record, lag_seconds, message, timer, .. }: Postscript,
+    Postscript { record, lag_seconds, message, timer, receipts, .. }: Postscript,
     endorsements: [Option<Endorsement>; 2],
     content: &Content,
     overhead: usize,
@@ -149,6 +151,8 @@ pub(crate) fn encode(
     let extras = ENDORSEMENTS.into_iter().zip(endorsements).fold(extras, |extras, (tag, one)| {
         one.map(|one| extras.clone().with(tag, &one)).filter(fits).unwrap_or(extras)
     });
+    let with_receipts = (!receipts.is_empty()).then(|| extras.clone().with(RECEIPTS, &receipts.to_vec()));
+    let extras = with_receipts.filter(fits).unwrap_or(extras);
     // Padding reads as 0, so that need not be written. The very fullest head has no room for the lag.
     let end = |lag_seconds: u32| match (record, lag_seconds) {
         _ if !extras.is_empty() => codec::encode(&(record, lag_seconds, &extras)),
@@ -194,8 +198,9 @@ pub(crate) fn decode(
         (message.kind, message.about) = (Kind::numbered(kind).ok_or(OpenError::Unsupported)?, about);
     }
     let opened = heading.opened(flagged_kind & HAS_CHECKED_ADDRESS != 0, content);
+    let receipts = extras.get(RECEIPTS).filter(|runs| runs.len() <= RUNS_MAX).unwrap_or_default();
     Ok((
-        Opened { record, lag_seconds, message, timer: extras.get(TIMER), ..opened },
+        Opened { record, lag_seconds, message, receipts, timer: extras.get(TIMER), ..opened },
         ENDORSEMENTS.map(|tag| extras.get(tag)),
     ))
 }
@@ -307,6 +312,7 @@ impl Heading {
             endorser: None,
             former_endorser: None,
             timer: None,
+            receipts: Vec::new(),
             content,
         }
     }

@@ -16,6 +16,7 @@ mod letter;
 mod message;
 mod packed;
 mod parts;
+mod run;
 mod sketch;
 
 pub use account::{Account, PhraseError};
@@ -32,6 +33,7 @@ pub use kind::{Kind, MessageRef, Rules};
 pub use message::{FILE_NAME_BYTES_MAX, LABEL_BYTES_MAX, Message, OpenError, SealError, Stamp};
 pub use packed::Packed;
 pub use parts::{Manifest, PART_PLAIN_BYTES, Packing};
+pub use run::{RUNS_MAX, Run};
 pub use sketch::Sketch;
 pub use swarmpost_pack::{
     Location, PHOTO_FILE_BYTES_MAX, PhotoError, abort_on_other_panics, holds_location, is_container,

@@ -41,6 +41,7 @@ fn the_published_vectors_hold() {
                 message: None,
                 endorser: None,
                 former_endorser: None,
+                receipts: Vec::new(),
                 timer: None,
                 content: content.clone()
             }),

@@ -22,6 +22,7 @@ impl Tx<'_> {
             &features::timers::Hooks,
             &RollCalls,
             &features::revisions::Hooks,
+            &features::receipts::Hooks,
             &features::devices::Hooks,
             &People,
         ]

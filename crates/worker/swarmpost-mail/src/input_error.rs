@@ -161,7 +161,7 @@ pub enum InputError {
     #[error("#{0} is not in the outbox")]
     NotInOutbox(Row),
     /// The message has not been called lost.
-    #[error("#{0} is not a message that the network has lost")]
+    #[error("#{0} is not a message that the network has lost, or that can go again after expiring")]
     NotLost(Row),
     /// It has, but only a part of it is left.
     #[error("#{0} cannot go again, since its file is no longer on this device; use `send`")]
@@ -250,4 +250,7 @@ pub enum InputError {
     /// Nobody else could find the message that the reply names.
     #[error("#{0} is not a message of that conversation")]
     NotInConversation(Row),
+    /// See [`crate::Tx::acknowledge`].
+    #[error("#{0} is not an urgent message from a person to you; answer it with `send --reply {0}`")]
+    NeedsNoReceipt(Row),
 }

@@ -61,11 +61,12 @@ pub(crate) enum Kind {
     Endorsers,
     TimerEnd,
     Unfinished,
-    Rider,
+    HeldRuns,
     LongerTimer,
     UndatedDecision,
     TimerDecision,
     Revisions,
+    Confirmed,
 }
 
 impl<T: Serialize + DeserializeOwned> Table<T> {

@@ -119,7 +119,7 @@ async fn keep_draft_file(
 
 async fn read_form(key: &str, mut form: Multipart) -> Result<ask::Accept, Failure> {
     let (mut message, mut preparation, mut replaces) = (Message::default(), Preparation::Original, None);
-    let mut draft = None;
+    let (mut draft, mut reply) = (None, None);
     while let Some(field) = form.next_field().await? {
         match field.name() {
             Some("file") => {
@@ -130,11 +130,12 @@ async fn read_form(key: &str, mut form: Multipart) -> Result<ask::Accept, Failur
             Some("photo") => preparation = Preparation::Photo,
             Some("draft") => draft = Some(field.text().await?),
             Some("urgent") => message.urgent = true,
+            Some("reply") => reply = field.text().await?.parse().ok().map(Row),
             Some("replaces") => replaces = field.text().await?.parse().ok(),
             _ => message.text = field.text().await?,
         }
     }
-    Ok(ask::Accept { to: Who::Key(parse_key(key)?), message, how: preparation, replaces, draft })
+    Ok(ask::Accept { to: Who::Key(parse_key(key)?), message, how: preparation, replaces, draft, reply })
 }
 
 async fn unqueued_file(State(app): Shared, Path(id): Path<u64>) -> Result<Response, Failure> {

@@ -140,6 +140,7 @@ impl Target for GroupNotices {
                     message: None,
                     endorser: None,
                     former_endorser: None,
+                    receipts: Vec::new(),
                     timer: None,
                     from: SENDER.address(),
                     stamp: Stamp::default(),

@@ -1,5 +1,8 @@
 //! Corrections, replies and receipts, beside second devices, thieves and losses.
 
+use swarmpost_client::Event;
+use swarmpost_client::social::Receipt::{self, *};
+
 use super::devices::link;
 use super::*;
 
@@ -13,6 +16,14 @@ impl Org {
     fn standing(&self, worker: Worker, conversation: PublicKey) -> Vec<String> {
         let lines = self.lines(worker, conversation).into_iter();
         lines.filter(|it| it.doubt.is_none() && !it.text.is_empty()).map(|it| it.text).collect()
+    }
+
+    fn receipts(&self, worker: Worker, conversation: PublicKey) -> Vec<Option<Receipt>> {
+        self.lines(worker, conversation)
+            .into_iter()
+            .filter(|it| it.to.is_some())
+            .map(|it| it.receipt)
+            .collect()
     }
 
     fn act<T>(&mut self, worker: Worker, act: impl FnOnce(&Tx) -> Result<T, Error>) -> T {
@@ -123,4 +134,72 @@ fn a_reply_finds_its_message_on_every_device_after_a_loss_and_never_names_a_thie
             assert_eq!((&*quote.text, quote.from_name), ("forged", None));
         }
     }
+}
+
+#[test]
+fn mail_causes_no_request_and_got_it_reaches_every_device_after_a_loss() {
+    let (mut org, [laptop, zoe]) = Org::of(4424, 1);
+    let (phone, [hers, his]) = (link(&mut org, laptop).unwrap(), org.keys([laptop, zoe], false));
+    org.world.set_receive(zoe, Receive::Push);
+    org.world.set_online(zoe, true);
+    org.write(laptop, hers, "report");
+    org.write(laptop, hers, "leave");
+    org.world.command(zoe, |tx| tx.mark_read(&his, tx.history(&his, None, 1)?[0].row)).unwrap();
+    org.world.run(Duration::from_hours(1));
+    let is_to_him = |event: &Event| matches!(event, Event::Path { mailbox, .. } if mailbox.0 == his);
+    assert!(!org.world.events(zoe).iter().any(is_to_him));
+
+    let (row, swarms) = (org.lines(zoe, his)[1].row, org.world.back_up_swarms());
+    org.act(zoe, |tx| tx.acknowledge(row));
+    assert!(org.world.events(zoe).iter().any(is_to_him));
+    org.lose_all_since(|world| world.restore_swarms(&swarms));
+    [zoe, zoe, phone, laptop, laptop, phone].into_iter().for_each(|it| org.try_sync(it));
+    assert_eq!([laptop, phone].map(|it| org.receipts(it, hers)), [[Some(Delivered), Some(Acknowledged)]; 2]);
+}
+
+#[test]
+fn a_thief_confirms_nothing() {
+    for is_revoked in [false, true] {
+        let (mut org, [amina, zoe]) = Org::of(4425, 1);
+        let [hers, his] = org.keys([amina, zoe], false);
+        org.write(amina, hers, "before");
+        org.try_sync(zoe);
+        org.write(zoe, his, "thanks");
+        let order = org.write(amina, hers, "leave");
+        let thief = org.seize(zoe);
+        org.try_sync(thief);
+        let row = org.line(thief, his, "leave").unwrap().row;
+        org.world.command(thief, |tx| tx.acknowledge(row)).unwrap();
+        org.world.run(Duration::from_mins(2));
+        if is_revoked {
+            org.order(|tx| tx.revoke_staff("1"))
+        } else {
+            assert!(org.sign_out(zoe, false))
+        }
+        org.world.run(Duration::from_mins(2));
+        org.try_sync(thief);
+        org.settle(&[amina]);
+        assert_eq!(org.world.look(amina, |tx| tx.letters_about(order)).len(), 1);
+        assert_eq!(org.receipts(amina, hers), [Some(Delivered), None]);
+    }
+}
+
+#[test]
+fn mail_that_has_expired_unread_is_named_by_the_networks_retention_and_goes_again() {
+    let policy =
+        swarmpost_map::Policy { retention: Duration::from_hours(1), ..World::layout_for_groups().policy };
+    let (mut org, [amina, zoe]) = Org::with_policy(4426, 1, policy);
+    let [hers, his] = org.keys([amina, zoe], false);
+    let row = org.write(amina, hers, "leave");
+    for (minutes, receipt) in [(55, None), (30, Some(Expired))] {
+        org.world.run(Duration::from_mins(minutes));
+        assert_eq!(org.world.command(amina, |tx| tx.line(tx.entry(row)?)).unwrap().receipt, receipt);
+    }
+    org.try_sync(zoe);
+    assert!(org.lines(zoe, his).is_empty());
+    org.act(amina, |tx| tx.resend_lost(row));
+    org.try_sync(zoe);
+    org.write(zoe, his, "leaving");
+    org.try_sync(amina);
+    assert_eq!(org.receipts(amina, hers), [Some(Delivered)]);
 }

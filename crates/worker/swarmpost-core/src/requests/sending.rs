@@ -72,7 +72,7 @@ commands!(
 
     /// Queues a text at once, unless that would overtake a file. Anything else is stored as it is, to be prepared in its
     /// turn. It `replaces` the unqueued message that it was edited from, and the conversation's draft, if that
-    /// still has the text `draft`.
+    /// still has the text `draft`. It answers the row `reply`, or else what the message that it replaces did.
     fn Accept(
         tx: &Tx,
         to: Who,
@@ -80,6 +80,7 @@ commands!(
         how: Preparation,
         replaces: Option<u64>,
         draft: Option<String>,
+        reply: Option<Row>,
     ) -> Result<()> {
         let key = to.recipient(tx)?;
         if how == Preparation::Draft {
@@ -87,7 +88,9 @@ commands!(
         } else if let Some(text) = draft {
             super::page::end_draft(tx, &key, &text)?;
         }
-        let to = key;
+        let (to, replaced) = (key, replaces.and_then(|id| tx.unqueued_message(id).ok()));
+        let about = reply.map(|row| tx.reply_to(&to, row)).transpose()?.or(replaced.and_then(|it| it.about));
+        let message = Message { about: about.or(message.about), ..message };
         if replaces.map(|id| tx.remove_unqueued(id)).transpose()? == Some(false) {
             return Err(InputError::Unreadable(GONE.into()).into());
         }
@@ -155,7 +158,12 @@ commands!(
         tx.withdraw_labelled(&to.recipient(tx)?, &label)
     }
 
-    /// Sends a message again that the network may have lost, and that did not go again by itself.
+    /// Says "Got it" to an urgent message. Answers with the receipt's row.
+    fn Acknowledge(tx: &Tx, row: Row) -> Result<Row> {
+        tx.acknowledge(row)
+    }
+
+    /// Sends a message again that the network may have lost and that did not go again by itself, or that has expired.
     fn Resend(tx: &Tx, row: Row) -> Result<()> {
         tx.resend_lost(row)
     }

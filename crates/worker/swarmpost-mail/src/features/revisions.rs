@@ -278,7 +278,13 @@ impl Tx<'_> {
         } else if matches!(line.kind, Kind::Correction | Kind::Withdrawal) {
             line.kind = Kind::Message;
         }
-        let Some(last) = self.successor(version)? else { return Ok(()) };
+        let Some(last) = self.successor(version)? else {
+            line.may_revise = entry.from == self.identity().address()
+                && matches!(line.kind, Kind::Message | Kind::Correction)
+                && entry.state != State::Cancelled
+                && !self.safety_calls().is_order(entry)?;
+            return Ok(());
+        };
         let text = std::mem::take(&mut line.text);
         (line.superseded, line.withdrawn, line.urgent) = (true, last.is_withdrawal, false);
         line.revised_by = subject.row(self, last.letter.id)?;

@@ -96,6 +96,7 @@ mod tests {
             message: None,
             endorser: None,
             former_endorser: None,
+            receipts: Vec::new(),
             timer: None,
             content: Content::Group(notice.clone().into()),
         };

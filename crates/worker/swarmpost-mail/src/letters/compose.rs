@@ -7,7 +7,7 @@ use swarmpost_envelope::{Address, Content, Destination, Message, Packed};
 use swarmpost_store::{Body, Listed, Meaning, Phase, Record};
 
 use crate::input_error::InputError;
-use crate::letters::{riders, sent, stored};
+use crate::letters::{sent, stored};
 use crate::{Error, Result, Row, Tx};
 
 /// The most messages that may wait in the outbox.
@@ -109,11 +109,7 @@ impl Tx<'_> {
             self.db.sent().expect_echo(&draft.conversation, id)?;
             self.remember_printed(&draft.conversation, &listed.record, Some(listed.row))?;
         }
-        match riders::may_wait(&listed.record) {
-            true => self.add_rider(&listed)?,
-            false => self.enter_outbox(&listed, false)?,
-        }
-        Ok(listed.row)
+        self.enter_outbox(&listed, false).map(|()| listed.row)
     }
 
     /// Makes a post of another of the worker's devices this one's own, so that it keeps its one row when it goes again.

@@ -29,7 +29,6 @@ impl Tx<'_> {
             Ok(Listed { conversation, record, .. }) => {
                 self.tell(|feature| feature.deleting(self, row, &conversation, &record))?;
                 self.remember_before_deleting(row, &conversation, &record)?;
-                self.forget_rider(row, &record)?;
                 if record.to.is_none() {
                     self.remember_deleted(row, &conversation, &record)?;
                 }

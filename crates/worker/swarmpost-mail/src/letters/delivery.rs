@@ -136,8 +136,6 @@ impl Tx<'_> {
 
     pub(crate) fn enter_outbox(&self, listed: &Listed, doubted: bool) -> Result<()> {
         self.changes.borrow_mut().outbox.push(listed.record.mailbox);
-        self.forget_rider(listed.row, &listed.record)?;
-        self.board_riders(&listed.record.mailbox)?;
         self.db.outbox().add(listed.row, &listed.conversation, &listed.record, doubted)?;
         if listed.record.is_urgent() { self.hurry_texts_before(listed.row) } else { Ok(()) }
     }

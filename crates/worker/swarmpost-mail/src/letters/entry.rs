@@ -91,7 +91,7 @@ pub struct Entry {
     pub unread: bool,
     /// When it was queued or its head arrived, by the device's clock.
     pub stored_at: WallTime,
-    /// For received mail: when its swarm saved it, if that said.
+    /// For received mail: when its swarm saved it, if that said. For mail to a person: when its sender last heard so.
     pub saved_at: Option<WallTime>,
 }
 
@@ -265,10 +265,7 @@ impl Tx<'_> {
         let (outgoing, parts, manifest) =
             (record.to.is_some(), stored::parts(&record), stored::manifest(&record));
         let state = match (outgoing, phase) {
-            (true, Phase::UnderWay) => match self.outbox_state(row)? {
-                None if self.is_rider(row, &record)? => State::Queued,
-                state => state.unwrap_or(State::Failed),
-            },
+            (true, Phase::UnderWay) => self.outbox_state(row)?.unwrap_or(State::Failed),
             (true, Phase::Done) if self.db.first_groups().is_unechoed(row)? => State::Sending,
             (true, Phase::Done) => State::Saved,
             (true, Phase::Cancelled) => State::Cancelled,

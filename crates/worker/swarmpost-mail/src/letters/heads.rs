@@ -34,9 +34,11 @@ impl Tx<'_> {
             _ => {}
         }
         if !is_new {
+            self.tell(|feature| feature.repeated(self, &mailbox, id, &opened))?;
             return self.count_repeat(arrival, id, &opened);
         }
-        let head = Head { arrival, follows: Follows::of(&opened), digest, timer: opened.timer };
+        let receipts = &std::mem::take(&mut opened.receipts);
+        let head = Head { arrival, follows: Follows::of(&opened), digest, timer: opened.timer, receipts };
         let (letter, is_admitted) = self.admit(arrival, opened)?;
         let Letter { conversation, record } = &letter;
         let mut place = None;
@@ -63,7 +65,7 @@ impl Tx<'_> {
     }
 
     /// Shows a head that is ahead of the cursor, if it is a new one for a person to read. All else waits.
-    pub(crate) fn show_head(&self, arrival: &Arrival, row: Row, opened: Opened) -> Result<()> {
+    pub(crate) fn show_head(&self, arrival: &Arrival, row: Row, mut opened: Opened) -> Result<()> {
         if !matches!(opened.content, Content::Chat { .. })
             || opened.message.is_some()
             || !self.first_sight(&arrival.mailbox, arrival.id)?
@@ -72,7 +74,8 @@ impl Tx<'_> {
             return Ok(());
         }
         let (follows, digest) = (Follows::of(&opened), opened.content.digest());
-        let head = Head { arrival, follows, digest, timer: opened.timer };
+        let receipts = &std::mem::take(&mut opened.receipts);
+        let head = Head { arrival, follows, digest, timer: opened.timer, receipts };
         let (letter, is_admitted) = self.admit(arrival, opened)?;
         if !is_admitted
             || !self.is_worth_keeping(&letter)?

@@ -1,7 +1,7 @@
 //! How the rest of the crate hears what becomes of letters. This module calls no feature by name.
 
-use swarmpost_base::{MailboxId, PublicKey, ShardId};
-use swarmpost_envelope::Address;
+use swarmpost_base::{MailboxId, MessageId, PublicKey, ShardId};
+use swarmpost_envelope::{Address, Opened};
 use swarmpost_map::{Epochs, Map};
 use swarmpost_store::{Mailbox, Record};
 use swarmpost_wire::custody::Stub;
@@ -15,6 +15,11 @@ use crate::{Result, Row, Tx};
 pub(crate) trait Feature {
     /// A letter has been stored, and is about to be delivered.
     fn taken(&self, tx: &Tx, row: Row, letter: &Letter, via: Via) -> Result<()> {
+        Ok(())
+    }
+
+    /// A mailbox has brought the message with this ID again.
+    fn repeated(&self, tx: &Tx, mailbox: &MailboxId, id: MessageId, opened: &Opened) -> Result<()> {
         Ok(())
     }
 

@@ -25,7 +25,6 @@ pub(crate) mod notes;
 pub(crate) mod outgoing;
 pub(crate) mod relations;
 pub(crate) mod repeats;
-pub(crate) mod riders;
 pub(crate) mod sent;
 pub(crate) mod sequences;
 pub(crate) mod sketches;

@@ -203,9 +203,11 @@ impl Outgoing<'_> {
         self.unless_damaged(row, |record, id| {
             let (lag_seconds, is_labelled) = (self.0.lag_seconds(row, record)?, self.is_labelled(row, id)?);
             let timer = self.0.gate().timer_of(row, record)?;
+            let receipts = &self.0.gate().receipts_in(row, record)?;
             let postscript = Postscript {
                 lag_seconds,
                 timer,
+                receipts,
                 is_moving: self.0.gate().is_moving()?,
                 ..Postscript::default()
             };

@@ -10,7 +10,7 @@ use swarmpost_wire::mail::Refusal;
 
 use crate::people::contacts::About;
 
-use super::{Doubt, InputError, Leaving, Membership, NAME_MOVED, Quote, Revised};
+use super::{Doubt, InputError, Leaving, Membership, NAME_MOVED, Quote, Receipt, Revised};
 use crate::{Entry, Kind, Loss, Result, Row, State, Tx};
 
 /// Counting further would make the list slow, and tell nobody anything.
@@ -134,6 +134,8 @@ pub struct Line {
     pub revised_by: Option<Row>,
     /// For a correction or a withdrawal, the message that it changes.
     pub revises: Option<Revised>,
+    /// Whether to offer [`Tx::correct`] and [`Tx::withdraw`].
+    pub may_revise: bool,
     /// For a reply, the message that it answers.
     pub reply_to: Option<Quote>,
     /// The seconds that it stays once it is read, or has left the outbox.
@@ -142,6 +144,12 @@ pub struct Line {
     pub written_at: WallTime,
     /// How far it has come.
     pub state: LineState,
+    /// For mail between two people, what is known beyond that. Received mail has only the worker's own "Got it".
+    pub receipt: Option<Receipt>,
+    /// Whether to offer [`Tx::acknowledge`].
+    pub may_acknowledge: bool,
+    /// Whether to offer [`Tx::resend_lost`], since it has expired.
+    pub may_resend: bool,
     /// If it was saved and has been sent again: how far that has come, until it is saved too.
     pub resend: Option<LineState>,
     /// Whether it is in the outbox because the network has lost it.
@@ -304,6 +312,7 @@ impl Tx<'_> {
     /// Adds what other letters say of it.
     fn as_it_stands(&self, entry: &Entry, mut line: Line) -> Result<Line> {
         self.mark_revisions(entry, &mut line)?;
+        self.mark_receipt(entry, &mut line)?;
         Ok(line)
     }
 
@@ -372,7 +381,11 @@ impl Tx<'_> {
             former_text: None,
             revised_by: None,
             revises: None,
+            may_revise: false,
             reply_to: None,
+            receipt: None,
+            may_acknowledge: false,
+            may_resend: false,
             disappears_after: self.timers().of(entry.row, entry.id)?,
             written_at: entry.stamp.written_at,
             state: LineState::of(&entry.state),

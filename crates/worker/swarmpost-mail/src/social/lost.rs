@@ -6,10 +6,10 @@ use swarmpost_store::Loss;
 
 use crate::groups::staff::Doubt;
 use crate::social::InputError;
-use crate::{Entry, Result, Row, Tx};
+use crate::{Entry, Error, Result, Row, Tx};
 
 impl Tx<'_> {
-    /// Sends a message again that was left to its sender after a loss. Asking twice sends it once.
+    /// Sends a message again that was left to its sender after a loss, or has expired. Asking twice sends it once.
     pub fn resend_lost(&self, row: Row) -> Result<()> {
         let entry = self.entry(row)?;
         match entry.loss.filter(|_| entry.outgoing) {
@@ -18,6 +18,12 @@ impl Tx<'_> {
             }
             Some(Loss::GivenUp) if entry.file_deleted => Err(InputError::LostAndDeleted(row).into()),
             Some(Loss::GivenUp) => self.resend(row),
+            _ if self.has_expired(&entry)? && self.timers().of(row, entry.id)?.is_none() => {
+                match self.resend(row) {
+                    Err(Error::Incomplete) => Err(InputError::LostAndDeleted(row).into()),
+                    done => done,
+                }
+            }
             _ if entry.resend.is_some() && self.outbox_state(row)?.is_some() => Ok(()),
             _ => Err(InputError::NotLost(row).into()),
         }

@@ -22,6 +22,7 @@ use swarmpost_store::Keys;
 pub use crate::features::devices::{
     BACKUP_WINDOW_BYTES, BackupPlace, DeviceError, Devices, Grant, OtherDevice, Restoring, Tally, is_backup,
 };
+pub use crate::features::receipts::Receipt;
 pub use crate::features::revisions::{CORRECTION_BYTES_MAX, Revised};
 pub use crate::features::safety_calls::{
     Answer, AnswerState, Board, BoardEntry, BoardVersion, Headcount, OwnAnswer, Position, Safety, SafetyCall,

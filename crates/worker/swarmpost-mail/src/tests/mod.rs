@@ -12,6 +12,7 @@ mod layers;
 mod lost;
 mod packing;
 mod quotes;
+mod receipts;
 mod relations;
 mod revisions;
 mod room;

@@ -121,14 +121,3 @@ fn a_label_stands_for_one_subject() {
 fn a_hidden_letter_has_no_parts() {
     assert!(Packed::new(&Message { kind: Kind::Receipt, ..photo() }).is_err());
 }
-
-#[test]
-fn a_letter_that_may_wait_leaves_only_with_the_next_to_its_mailbox() {
-    let device = with_contact();
-    let [waiting, deleted] = [(); 2].map(|()| device.queue(receipt()));
-    device.with(|tx| tx.delete(deleted));
-    device.with(|tx| tx.queue(&Draft::to(tx.identity().address(), Message::text("elsewhere"))));
-    assert_eq!((device.ready().len(), device.state(waiting)), (0, State::Queued));
-    let next = device.queue(Message::text("next"));
-    assert_eq!(Vec::from_iter(device.ready().iter().map(|parcel| parcel.row)), [waiting, next]);
-}

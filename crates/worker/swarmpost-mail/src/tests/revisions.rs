@@ -32,7 +32,9 @@ impl Device {
     }
 
     pub(super) fn get(&self, heads: &[Item]) {
-        assert!(self.receive(self.cursor(), heads));
+        let (after, items) = (self.cursor(), heads.to_vec());
+        let page = Page { after, items, end: true, expires_in_seconds: 14 * 86_400, ..Page::default() };
+        self.with(|tx| tx.incoming().take_page(&self.mailbox(), &page)).unwrap();
     }
 
     pub(super) fn other(&self) -> swarmpost_base::PublicKey {

@@ -11,9 +11,9 @@ use swarmpost_wire::lock::Lock;
 
 use super::history::Stands;
 use super::{Devices, Tally};
-use crate::features::revisions;
 use crate::features::safety_calls::Shared;
 use crate::features::timers::Setters;
+use crate::features::{receipts, revisions};
 use crate::groups::staff::Dated;
 use crate::letters::outgoing::custody::{Checked, Kept};
 use crate::people::contacts::About;
@@ -64,6 +64,8 @@ pub(super) enum Change {
     GroupRecord(PublicKey, Box<swarmpost_wire::held::Held>),
     /// It comes with a message that no longer stands.
     Revision(revisions::Carried),
+    /// It comes with its person's conversation.
+    Receipts(receipts::Carried),
 }
 
 impl Change {
@@ -180,6 +182,7 @@ impl Devices<'_> {
             }
             Change::GroupRecord(key, held) => tx.groups().take_backed_up_record(&key, &held),
             Change::Revision(carried) => tx.take_revision(carried),
+            Change::Receipts(carried) => tx.take_receipts(carried),
             Change::Missed => self.owe_recent(),
             Change::OnlyFor(_) => Ok(()),
             Change::Conversation(key, about) => self.take_conversation(&key, about),

@@ -96,6 +96,7 @@ impl Devices<'_> {
     pub(super) fn carry_conversation(self, key: PublicKey, to: &mut Changes) -> Result<()> {
         self.0.about(&key)?.into_iter().for_each(|about| to.push(&Change::Conversation(key, about)));
         self.0.timers().in_force(&key)?.into_iter().for_each(|timer| to.push(&Change::Timer(key, timer)));
+        self.0.receipts_to_carry(Address(key))?.into_iter().for_each(|it| to.push(&Change::Receipts(it)));
         Ok(())
     }
 
