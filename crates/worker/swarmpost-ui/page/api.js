@@ -15,10 +15,29 @@ import { shell } from "./shell.js";
  * @property {boolean} [may_unpack] It is lost only because it has not unpacked.
  * @property {string | null} reason Why it is lost, if that is known.
  *
+ * @typedef {object} Quote The message that a reply answers.
+ * @property {number | null} row
+ * @property {string | null} from
+ * @property {string | null} from_name
+ * @property {string} text
+ * @property {string | null} file
+ * @property {boolean} superseded
+ * @property {boolean} withdrawn
+ *
  * @typedef {object} Entry One message.
  * @property {number} row
  * @property {boolean} urgent
  * @property {boolean} superseded
+ * @property {boolean} [withdrawn]
+ * @property {string | null} [former_text] What it said before it was corrected.
+ * @property {number | null} [revised_by] The row of the correction.
+ * @property {"correction" | "withdrawal"} [kind]
+ * @property {{row: number | null} | null} [revises] The message that it corrects or withdraws.
+ * @property {Quote | null} [reply_to]
+ * @property {"delivered" | "acknowledged" | "expired" | null} [receipt]
+ * @property {boolean} [may_revise]
+ * @property {boolean} [may_acknowledge]
+ * @property {boolean} [may_resend]
  * @property {string} from
  * @property {string | null} from_name
  * @property {"revoked" | "signed_out" | "unchecked" | null} [doubt] Why it does not bear its sender's name.
@@ -146,6 +165,7 @@ import { shell } from "./shell.js";
  * @property {boolean} asPhoto
  * @property {boolean} urgent
  * @property {number} [replaces] The unqueued message that it was edited from.
+ * @property {number} [reply] The row of the message that it answers.
  * @property {string} [draft] The text of the stored draft that ends with it.
  *
  * @typedef {object} Shell The way to the core.

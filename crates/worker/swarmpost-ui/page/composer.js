@@ -1,12 +1,13 @@
 // The box to write in, and whatever has been written and is not yet in the outbox.
 
-import { call, changeGroup, unqueuedFile } from "./api.js";
+import { call, changeGroup, history, unqueuedFile } from "./api.js";
 import { fromCore } from "./core-words.js";
 import { ask, attempt, find, make, showAll } from "./dom.js";
 import { addressees, detailedBy, isEmpty, keep, originals, recall, send as sendDraft } from "./drafts.js";
 import { isolated, nameOr, size } from "./format.js";
 import { t } from "./language.js";
 import { noteOf, whenNoted, writeNotes } from "./notes.js";
+import { briefly } from "./quotes.js";
 
 /** @import { Conversation, Unqueued } from "./api.js" */
 /** @import { Draft } from "./drafts.js" */
@@ -39,6 +40,8 @@ let chosen;
  * @type {number | undefined}
  */
 let replaces;
+/** @type {Draft["reply"]} */
+let reply;
 /**
  * What is written and attached in the other conversations.
  * @type {Map<string, Draft>}
@@ -69,7 +72,7 @@ const isByFinger = () => matchMedia("(pointer: coarse)").matches;
 
 /** @returns {Draft} */
 function current() {
-  return { text: text.value, file: chosen, urgent: urgent.checked, replaces };
+  return { text: text.value, file: chosen, urgent: urgent.checked, replaces, reply };
 }
 
 /** @param {string} key */
@@ -126,6 +129,7 @@ export function showComposer(conversation, writable) {
   [open, mayWrite] = [conversation, writable];
   if (open) visited.set(open.key, open);
   if (switched) showDraft(draft);
+  else showReplied();
   // What was written before the right to post ended stays within reach, to be copied or cleared.
   composer.hidden = !mayWrite && isEmpty(current());
   send.disabled = find("button", "attach").disabled = find("button", "shoot").disabled = !mayWrite;
@@ -177,6 +181,7 @@ function whyUnsent({ text, isUnsure }) {
 /** @param {Unqueued} message */
 async function takeBack(message) {
   const { id, key, file_name } = message;
+  /** @type {Omit<Draft, "urgent">} */
   const written = leaving.get(message) ?? {
     text: await call("GetUnqueuedText", { id }),
     file: file_name ? await unqueuedFile(id, file_name) : undefined,
@@ -192,6 +197,7 @@ async function takeBack(message) {
     file: written.file ?? since?.file,
     urgent: message.urgent || !!since?.urgent,
     replaces: written.replaces ?? since?.replaces,
+    reply: written.reply ?? since?.reply,
   };
   if (key === open?.key) showDraft(draft);
   else drafts.set(key, draft);
@@ -202,7 +208,7 @@ async function takeBack(message) {
 
 /** @param {Unqueued} message */
 async function discard(message) {
-  if (!leaving.delete(message)) await call(t("Discard"), { id: message.id });
+  if (!leaving.delete(message)) await call("Discard", { id: message.id });
   showUnqueued();
 }
 
@@ -210,9 +216,29 @@ async function discard(message) {
 function showDraft(draft) {
   text.value = draft?.text ?? "";
   urgent.checked = !!draft?.urgent;
-  replaces = draft?.replaces;
+  [replaces, reply] = [draft?.replaces, draft?.reply];
+  find("bdi", "replied-text").textContent = "";
+  showReplied();
   choose(draft?.file);
 }
+
+/** @param {number} [row] The message that the draft answers. */
+export function replyTo(row) {
+  showDraft({ ...current(), reply: row });
+  if (open) keepDraft(open.key);
+  text.focus();
+}
+
+/** The quote is looked up each time, since its message may disappear or be withdrawn. */
+const showReplied = attempt(async () => {
+  const row = reply;
+  find("p", "replied").hidden = !row;
+  if (!row || !open) return;
+  const [entry] = await history(open.key, row, 0, 1);
+  if (row !== reply) return;
+  if (entry?.row === row) find("bdi", "replied-text").textContent = briefly(entry, entry.file?.name);
+  else showDraft({ ...current(), reply: undefined });
+});
 
 /** @param {File} [attachment] */
 function choose(attachment) {
@@ -302,6 +328,7 @@ text.oninput = () => {
 
 find("button", "attach").onclick = () => file.click();
 find("button", "shoot").onclick = () => camera.click();
+find("button", "unreply").onclick = () => replyTo();
 find("button", "unchoose").onclick = () => {
   choose();
   text.dispatchEvent(new Event("input"));

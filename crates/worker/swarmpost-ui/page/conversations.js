@@ -4,6 +4,7 @@ import { postWords } from "./core-words.js";
 import { find, make, showAll } from "./dom.js";
 import { nameOr, time } from "./format.js";
 import { digits, t } from "./language.js";
+import { briefly } from "./quotes.js";
 
 /** @import { Conversation } from "./api.js" */
 
@@ -75,7 +76,9 @@ function draw({ key, name, address, request, blocked, revoked, unread, urgent, l
       make(
         "bdi",
         {},
-        last ? (group ? postWords(last.text) : last.text) || (last.file?.name ?? "") : t("No messages yet"),
+        last
+          ? briefly({ ...last, text: group ? postWords(last.text) : last.text }, last.file?.name)
+          : t("No messages yet"),
       ),
     ),
     unread > 0 &&

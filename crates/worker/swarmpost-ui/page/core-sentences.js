@@ -116,7 +116,13 @@ const ALL = [
   "the message has {size} bytes, and the limit is {limit} (25 MiB)",
   "a file name may have {count} bytes…",
   ["#{row} is not in the outbox", "that message is not in the outbox"],
-  ["#{row} is not a message that the network has lost", "the network has not lost that message"],
+  ["#{row} is not a message that the network has lost…", "the network has not lost that message"],
+  "that message has been withdrawn; send a new one",
+  "that message has been corrected or withdrawn since, so it does not go again",
+  [
+    "a correction needs some text…",
+    "a correction needs some text, and cannot be long; withdraw the message and send a new one",
+  ],
   [
     "#{row} cannot go again, since its file is no longer on this device…",
     "that message cannot go again, since its file is no longer on this device",

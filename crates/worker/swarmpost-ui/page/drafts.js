@@ -11,10 +11,12 @@ import { inTurn, noteForgotten, noteNames, noteOf, setNote, storedNote } from ".
  * @property {File} [file]
  * @property {boolean} urgent
  * @property {number} [replaces] The message that it was edited from, which the program keeps until this is sent.
+ * @property {number} [reply] The row of the message that it answers.
  *
  * @typedef {object} Details
  * @property {boolean} [urgent]
  * @property {number} [replaces]
+ * @property {number} [reply]
  * @property {{name: string, mark: string, original: boolean}} [file] Another file has another mark.
  * @property {string | null} [address] For a person, who may be off the list of conversations by the next visit.
  */
@@ -52,11 +54,11 @@ export function addressees() {
  * @param {string | null | undefined} address
  */
 export function keep(key, draft, address) {
-  const { text, file, urgent, replaces } = draft;
+  const { text, file, urgent, replaces, reply } = draft;
   if (file !== files.get(key)?.file) keepFile(key, file);
   const attached = file && { name: file.name, mark: files.get(key)?.mark, original: originals.has(file) };
   setNote(key, text);
-  setNote(key + DETAILS, isEmpty(draft) ? "" : JSON.stringify({ urgent, replaces, file: attached, address }));
+  setNote(key + DETAILS, isEmpty(draft) ? "" : JSON.stringify({ urgent, replaces, reply, file: attached, address }));
 }
 
 /**
@@ -76,13 +78,13 @@ function keepFile(key, file) {
  * @returns {Promise<Omit<Draft, "text">>}
  */
 export async function recall(key) {
-  const { urgent = false, replaces, file: wanted } = detailsOf(key);
+  const { urgent = false, replaces, reply, file: wanted } = detailsOf(key);
   if (wanted?.mark !== files.get(key)?.mark) files.delete(key);
   if (wanted && !files.has(key)) await attempt(() => fetchFile(key, wanted))();
   const file = files.get(key)?.file;
   if (file && wanted?.original) originals.add(file);
   else if (file) originals.delete(file);
-  return { urgent, replaces, file };
+  return { urgent, replaces, reply, file };
 }
 
 /**
@@ -102,10 +104,10 @@ async function fetchFile(key, { name, mark }) {
  * @param {boolean} asPhoto
  * @param {() => void} onSent Runs before any note is written again.
  */
-export function send(key, { text, file, urgent, replaces }, asPhoto, onSent) {
+export function send(key, { text, file, urgent, replaces, reply }, asPhoto, onSent) {
   files.delete(key);
   return inTurn(async () => {
-    await post(key, text, file, { asPhoto, urgent, replaces, draft: storedNote(key) });
+    await post(key, text, file, { asPhoto, urgent, replaces, reply, draft: storedNote(key) });
     noteForgotten(key, key + DETAILS);
     onSent();
   });

@@ -1,11 +1,14 @@
 // One message, with its file and its state.
 
 import { call, fileOf } from "./api.js";
+import { openChange } from "./change.js";
+import { replyTo } from "./composer.js";
 import { fromCore, postWords } from "./core-words.js";
 import { ask, attempt, make } from "./dom.js";
 import { because, isolated, nameOr, period, size, time } from "./format.js";
 import { t } from "./language.js";
 import { bestOf, picture } from "./picture.js";
+import { drawRelations } from "./quotes.js";
 import { save } from "./save.js";
 import { shell } from "./shell.js";
 import { view } from "./viewer.js";
@@ -22,15 +25,23 @@ const STATES = {
   failed: t("Damaged on this device: send it again"),
 };
 
+const RECEIPTS = {
+  delivered: t("✓✓ Delivered"),
+  acknowledged: t("✓✓ They said “Got it”"),
+  expired: t("Expired, not confirmed"),
+};
+
 /**
  * @param {Entry} entry
- * @param {{inGroup: boolean, me: string, isOver: boolean}} where It `isOver` if the worker is out of that group.
+ * @param {{inGroup: boolean, me: string, isOver: boolean, mayWrite: boolean}} where It `isOver` if the worker is out
+ *   of that group.
+ * @param {(row: number) => Promise<void>} goTo Shows another message.
  */
-export function drawMessage(entry, where) {
-  const { row, from, from_name, text, cut, written_at, state, resend, file } = entry;
+export function drawMessage(entry, where, goTo) {
+  const { row, from, from_name, text, cut, written_at, state, resend, receipt, file } = entry;
   const reason = fromCore(entry.reason ?? "");
   const urgent = entry.urgent && !entry.superseded;
-  const { inGroup, me, isOver } = where;
+  const { inGroup, me, isOver, mayWrite } = where;
   const mine = state !== "received" || (inGroup && from === me);
   const owner = isolated(entry.doubted_name ?? t("its owner"));
   const doubts = {
@@ -52,49 +63,75 @@ export function drawMessage(entry, where) {
   const unsent = ["queued", "unknown", "refused"].includes(resend ?? state);
   if (resend && unsent) label = because(t("{state}, sending again", { state: label }), reason);
   if (resend === "failed" && reason) label = t("Not sent again: {reason}", { reason });
+  if (receipt) label = RECEIPTS[receipt];
+  const isWrong = receipt ? receipt === "expired" : state === "refused";
+  const mayResend = entry.may_resend || (resend === "failed" && file?.state !== "deleted" && !entry.superseded);
+  /**
+   * @param {string} name
+   * @param {() => unknown} act
+   */
+  const action = (name, act) =>
+    make("button", { className: "quiet action", tabIndex: -1, onclick: attempt(act) }, name);
   return make(
     "li",
     {
       id: `m${row}`,
       className: `message ${state}${mine ? " mine" : ""}${urgent ? " urgent" : ""}${entry.superseded ? " superseded" : ""}`,
     },
-    entry.superseded && make("p", { className: "warning" }, t("This order no longer stands")),
     urgent && make("p", { className: "alarm" }, t("Urgent")),
     inGroup && !mine && make("p", { className: "sender", title: from }, make("bdi", {}, nameOr(from_name, from))),
     !!entry.doubt && make("p", { className: "warning" }, doubts[entry.doubt]),
+    ...drawRelations(entry, where, goTo),
     file && drawFile(entry, file),
     unsent && !!file?.done_bytes && make("progress", { value: file.done_bytes / file.bytes, ariaLabel: t("Sending") }),
     text !== "" && make("p", { className: "text", dir: "auto" }, inGroup ? postWords(text) : text, !!cut && "…"),
     !!cut && make("button", { onclick: attempt(() => saveText(row)) }, t("Save the whole text")),
+    !!entry.may_acknowledge &&
+      mayWrite &&
+      make(
+        "button",
+        { className: "primary got-it", onclick: attempt(() => call("Acknowledge", { row })) },
+        t("Got it"),
+      ),
     make(
       "p",
       { className: "meta" },
       time(written_at),
       !!entry.disappears_after && ` · ${t("Disappears after {period}", { period: period(entry.disappears_after) })}`,
-      mine && make("span", { className: state === "refused" ? "danger" : "" }, ` · ${label}`),
-      resend === "failed" &&
-        file?.state !== "deleted" &&
-        make("button", { onclick: attempt(() => call("Resend", { row })) }, t("Send again")),
-      unsent
-        ? make("button", { onclick: attempt(() => call(t("Cancel"), { row })) }, t("Cancel"))
-        : make("button", { className: "quiet delete", tabIndex: -1, onclick: remove }, t("Delete")),
+      mine && make("span", { className: isWrong ? "danger" : "" }, ` · ${label}`),
+      !mine && !!receipt && ` · ${t("You said “Got it”")}`,
+      mayResend && make("button", { onclick: attempt(() => call("Resend", { row })) }, t("Send again")),
+      make(
+        "span",
+        { className: "actions" },
+        mayWrite && !entry.superseded && state !== "cancelled" && action(t("Reply"), () => replyTo(row)),
+        mayWrite && !!entry.may_revise && action(t("Change"), () => openChange(entry)),
+        unsent
+          ? make("button", { onclick: attempt(() => call("Cancel", { row })) }, t("Cancel"))
+          : make("button", { className: "quiet action delete", tabIndex: -1, onclick: remove }, t("Delete")),
+      ),
     ),
   );
 }
 
 /**
- * Only one message's Delete is a tab stop, and the arrow keys lead from it to the others.
+ * Only one of the messages' actions is a tab stop. The arrow keys lead to that message's others, and to other messages'.
  * @param {HTMLElement} list
  */
-export function offerOneDelete(list) {
-  const buttons = () => [...list.querySelectorAll("button")].filter((button) => button.matches(".delete"));
-  buttons().forEach((button, place, all) => (button.tabIndex = place === all.length - 1 ? 0 : -1));
+export function offerOneAction(list) {
+  const actionsIn = (/** @type {Element} */ item) =>
+    [...item.querySelectorAll("button")].filter((one) => one.matches(".action"));
+  actionsIn(list).forEach((button, place, all) => (button.tabIndex = place === all.length - 1 ? 0 : -1));
   list.onkeydown = (event) => {
-    const [all, step] = [buttons(), { ArrowDown: 1, ArrowUp: -1 }[event.key]];
-    const place = all.findIndex((button) => button === event.target);
-    if (!step || place < 0) return;
+    const rows = [...list.children].map(actionsIn).filter((actions) => actions.length > 0);
+    const row = rows.findIndex((actions) => actions.some((button) => button === event.target));
+    const forward = document.dir === "rtl" ? -1 : 1;
+    const [down, along] =
+      { ArrowDown: [1, 0], ArrowUp: [-1, 0], ArrowRight: [0, forward], ArrowLeft: [0, -forward] }[event.key] ?? [];
+    if (row < 0 || down === undefined) return;
     event.preventDefault();
-    all[place + step]?.focus();
+    const place = rows[row].findIndex((button) => button === event.target);
+    (down ? rows[row + down]?.at(-1) : rows[row][place + along])?.focus();
   };
 }
 

@@ -30,7 +30,7 @@ async function reach(url, options) {
  * @param {string} path
  * @param {import("./api.js").Written} message
  */
-async function postForm(path, { text, file, asPhoto, urgent, replaces, draft }) {
+async function postForm(path, { text, file, asPhoto, urgent, replaces, reply, draft }) {
   const body = new FormData();
   // As blobs, because a form rewrites the line breaks in its strings, and the quotes in its files' names.
   body.set("text", new Blob([text]));
@@ -42,6 +42,7 @@ async function postForm(path, { text, file, asPhoto, urgent, replaces, draft }) 
   if (draft !== undefined) body.set("draft", new Blob([draft]));
   if (urgent) body.set("urgent", "");
   if (replaces) body.set("replaces", String(replaces));
+  if (reply) body.set("reply", String(reply));
   await request(path, { method: "POST", body });
 }
 

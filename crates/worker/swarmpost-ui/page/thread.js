@@ -6,7 +6,7 @@ import { fromCore } from "./core-words.js";
 import { attempt, find, make, showAll } from "./dom.js";
 import { isolated, nameOr } from "./format.js";
 import { digits, plural, t } from "./language.js";
-import { drawMessage, offerOneDelete } from "./message.js";
+import { drawMessage, offerOneAction } from "./message.js";
 import { LATEST, around, fetchStretch, holdStill, isAtEnd, kept } from "./stretch.js";
 import { showUnread } from "./unread.js";
 import { updateViewer } from "./viewer.js";
@@ -30,6 +30,7 @@ const messages = find("ol", "messages");
 /** @type {Conversation | undefined} */
 let open;
 let me = "";
+let mayWrite = false;
 /**
  * Where the reader has asked to go, until that is on the page.
  * @type {Stretch | undefined}
@@ -46,7 +47,7 @@ let shown = [];
 /** Counts loads, so that a slow one cannot replace a later one. */
 let loads = 0;
 /**
- * The hit of a search that was chosen last.
+ * The hit of a search, or the quoted message, that was chosen last.
  * @type {{key: string, row: number, isReached: boolean} | undefined}
  */
 let sought;
@@ -71,7 +72,7 @@ export async function showThread(conversation, ownAddress) {
     [messages, find("ol", "unqueued")].forEach((list) => list.replaceChildren());
     showUnread(undefined, [], NONE_UNREAD, goTo);
     // One that is open was about the conversation before.
-    for (const id of ["details", "question"]) find("dialog", id).close();
+    for (const id of ["details", "question", "change"]) find("dialog", id).close();
   }
   open = conversation;
   document.body.classList.toggle("reading", !!open);
@@ -94,7 +95,8 @@ export async function showThread(conversation, ownAddress) {
   if (group?.leave_waits) showNotice(LEAVE_WAITS);
   else showNotice(ending || readOnly || waiting);
   find("button", "join").hidden = group?.state !== "invited";
-  showComposer(open, !ending && !readOnly);
+  mayWrite = !ending && !readOnly;
+  showComposer(open, mayWrite);
   // At once if the conversation is another, since its messages may fail to load.
   if (asked === LATEST) showUnqueued();
   if (sought?.key !== open.key) sought = undefined;
@@ -175,13 +177,13 @@ async function load() {
 
   const putBack = holdStill(shown);
   [shown, hasLater, asked] = [found.entries, found.hasLater, undefined];
-  const where = { inGroup: !!group, me, isOver: !!group && group.state !== "active" };
+  const where = { inGroup: !!group, me, mayWrite, isOver: !!group && group.state !== "active" };
   showAll(
     messages,
     interleave(shown, events, found.hasEarlier).map((item) => ({ item, where })),
-    ({ item }) => ("row" in item ? drawMessage(item, where) : make("li", { className: "event" }, item.text)),
+    ({ item }) => ("row" in item ? drawMessage(item, where, seek) : make("li", { className: "event" }, item.text)),
   );
-  offerOneDelete(messages);
+  offerOneAction(messages);
   for (const item of messages.children) item.classList.toggle("sought", item.id === `m${sought?.row}`);
   updateViewer(shown);
   showUnqueued();
@@ -209,6 +211,12 @@ async function show(stretch) {
 function goTo(row) {
   target = row;
   return show(around(row));
+}
+
+/** Goes to the message that another names, and marks it. */
+function seek(/** @type {number} */ row) {
+  sought = open && { key: open.key, row, isReached: true };
+  return goTo(row);
 }
 
 const showLatest = () => show(LATEST);
