@@ -39,7 +39,6 @@ export function drawRelations(entry, { inGroup, me }, goTo) {
   const lines = [];
   if (typeof former_text === "string") {
     lines.push(leading("warning", revised_by, revised_by ? t("Corrected: see the new words") : briefly(entry, null)));
-    lines.push(make("del", { className: "former", dir: "auto" }, former_text));
   } else if (superseded) {
     lines.push(make("p", { className: "warning" }, t("This order no longer stands")));
   } else if (revises) {
@@ -62,5 +61,5 @@ export function drawRelations(entry, { inGroup, me }, goTo) {
   } else if (quote) {
     lines.push(leading("quote", null, t("In reply to a message that is not on this device")));
   }
-  return lines;
+  return [...lines, !!former_text && make("del", { className: "former", dir: "auto" }, former_text)];
 }

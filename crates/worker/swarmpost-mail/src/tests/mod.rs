@@ -1,4 +1,5 @@
 mod ahead;
+mod costs;
 mod deleting;
 mod deliveries;
 mod display;
