@@ -189,7 +189,7 @@ impl Tx<'_> {
         let Listed { row, conversation, phase, new, record, .. } = listed;
         let (files, outgoing) = (self.db.files(), record.to.is_some());
         self.relate(row, &conversation, &record)?;
-        self.note_revision(&conversation, &record)?;
+        self.tell(|feature| feature.mended(self, &conversation, &record))?;
         if !outgoing {
             self.remember(&conversation, &record, Some(row))?;
             // It was shown early, and the note that it waits for the cursor is lost.

@@ -28,6 +28,7 @@ import { shell } from "./shell.js";
  * @property {number} row
  * @property {boolean} urgent
  * @property {boolean} superseded
+ * @property {boolean} [is_order] Whether it belongs to a roll call.
  * @property {boolean} [withdrawn]
  * @property {string | null} [former_text] What it said before it was corrected.
  * @property {number | null} [revised_by] The row of the correction.

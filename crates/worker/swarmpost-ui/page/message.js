@@ -65,6 +65,8 @@ export function drawMessage(entry, where, goTo) {
   if (resend === "failed" && reason) label = t("Not sent again: {reason}", { reason });
   if (receipt) label = RECEIPTS[receipt];
   const isWrong = receipt ? receipt === "expired" : state === "refused";
+  // A reply to a roll call would pass for an answer, and reach no board.
+  const mayReply = mayWrite && !entry.is_order && !entry.superseded && state !== "cancelled";
   const mayResend = entry.may_resend || (resend === "failed" && file?.state !== "deleted" && !entry.superseded);
   /**
    * @param {string} name
@@ -104,7 +106,7 @@ export function drawMessage(entry, where, goTo) {
       make(
         "span",
         { className: "actions" },
-        mayWrite && !entry.superseded && state !== "cancelled" && action(t("Reply"), () => replyTo(row)),
+        mayReply && action(t("Reply"), () => replyTo(row)),
         mayWrite && !!entry.may_revise && action(t("Change"), () => openChange(entry)),
         unsent
           ? make("button", { onclick: attempt(() => call("Cancel", { row })) }, t("Cancel"))

@@ -9,7 +9,7 @@ use swarmpost_envelope::{Kind, Message, Packed};
 use swarmpost_store::{Body, Record};
 
 use super::witness::Witness;
-use crate::letters::hooks::Feature;
+use crate::letters::hooks::{Feature, FeatureState};
 use crate::letters::take::{Letter, Via};
 use crate::letters::{labels, sent, stored};
 use crate::social::{Doubt, InputError, Line};
@@ -282,7 +282,7 @@ impl Tx<'_> {
             line.may_revise = entry.from == self.identity().address()
                 && matches!(line.kind, Kind::Message | Kind::Correction)
                 && entry.state != State::Cancelled
-                && !self.safety_calls().is_order(entry)?;
+                && !line.is_order;
             return Ok(());
         };
         let text = std::mem::take(&mut line.text);
@@ -294,7 +294,7 @@ impl Tx<'_> {
     }
 
     /// Lists a letter among its message's versions, if it is a revision.
-    pub(crate) fn note_revision(&self, conversation: &PublicKey, record: &Record) -> Result<()> {
+    fn note_revision(&self, conversation: &PublicKey, record: &Record) -> Result<()> {
         match Version::of(*conversation, record) {
             Version(subject, Some(revision)) => subject.add(self, revision),
             _ => Ok(()),
@@ -302,11 +302,7 @@ impl Tx<'_> {
     }
 
     /// What another store needs to know that a letter no longer stands, since it may never get the revision.
-    pub(crate) fn revision_to_carry(
-        &self,
-        conversation: &PublicKey,
-        record: &Record,
-    ) -> Result<Option<Carried>> {
+    fn revision_to_carry(&self, conversation: &PublicKey, record: &Record) -> Result<Option<Carried>> {
         let version @ Version(subject, _) = &Version::of(*conversation, record);
         let Some(revision) = self.successor(version)? else { return Ok(None) };
         let endorser = revision.letter.endorser(self, subject.first.author)?;
@@ -340,6 +336,24 @@ impl Feature for Hooks {
 
     fn written(&self, tx: &Tx, _: Row, conversation: &PublicKey, record: &Record) -> Result<()> {
         tx.note_revision(conversation, record)
+    }
+
+    fn mended(&self, tx: &Tx, conversation: &PublicKey, record: &Record) -> Result<()> {
+        tx.note_revision(conversation, record)
+    }
+
+    fn carried(
+        &self,
+        tx: &Tx,
+        conversation: &PublicKey,
+        letter: Option<&Record>,
+    ) -> Result<Option<FeatureState>> {
+        let revision = letter.map_or(Ok(None), |record| tx.revision_to_carry(conversation, record))?;
+        Ok(revision.map(|it| FeatureState::new(table::Kind::Revisions, &it)))
+    }
+
+    fn take_carried(&self, tx: &Tx, state: &FeatureState) -> Result<()> {
+        state.of(table::Kind::Revisions).map_or(Ok(()), |revision| tx.take_revision(revision))
     }
 
     /// Only its row shows that a revision was cancelled.

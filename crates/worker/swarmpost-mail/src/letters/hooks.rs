@@ -1,6 +1,7 @@
 //! How the rest of the crate hears what becomes of letters. This module calls no feature by name.
 
-use swarmpost_base::{MailboxId, MessageId, PublicKey, ShardId};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use swarmpost_base::{MailboxId, MessageId, PublicKey, ShardId, codec};
 use swarmpost_envelope::{Address, Opened};
 use swarmpost_map::{Epochs, Map};
 use swarmpost_store::{Mailbox, Record};
@@ -8,7 +9,22 @@ use swarmpost_wire::custody::Stub;
 use swarmpost_wire::mail::Page;
 
 use crate::letters::take::{Letter, Via};
-use crate::{Result, Row, Tx};
+use crate::{Result, Row, Tx, table};
+
+/// What a feature keeps apart from letters, on its way into a backup or to a new device. Its encoding is a stored format.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FeatureState(u8, bytes::Bytes);
+
+impl FeatureState {
+    /// It is named by the table that it comes from.
+    pub fn new(from: table::Kind, value: &impl Serialize) -> Self {
+        Self(from as u8, codec::encode(value).into())
+    }
+
+    pub fn of<T: DeserializeOwned>(&self, table: table::Kind) -> Option<T> {
+        (self.0 == table as u8).then(|| codec::decode(&self.1).ok()).flatten()
+    }
+}
 
 /// Something that is built on letters. Each is told of everything, inside the transaction that does it.
 #[allow(unused_variables)]
@@ -70,6 +86,26 @@ pub(crate) trait Feature {
 
     /// A person has deleted a conversation's last letter.
     fn emptied(&self, tx: &Tx, conversation: &PublicKey) -> Result<()> {
+        Ok(())
+    }
+
+    /// A repair has found a letter whole. What the feature had noted of it may be lost.
+    fn mended(&self, tx: &Tx, conversation: &PublicKey, record: &Record) -> Result<()> {
+        Ok(())
+    }
+
+    /// What another store needs with one of a conversation's letters, or without a `letter` before them all.
+    fn carried(
+        &self,
+        tx: &Tx,
+        conversation: &PublicKey,
+        letter: Option<&Record>,
+    ) -> Result<Option<FeatureState>> {
+        Ok(None)
+    }
+
+    /// That has come from another store. It may be another feature's.
+    fn take_carried(&self, tx: &Tx, state: &FeatureState) -> Result<()> {
         Ok(())
     }
 

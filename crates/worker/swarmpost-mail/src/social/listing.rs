@@ -124,6 +124,8 @@ pub struct Line {
     pub text: String,
     /// Whether its sender marked it urgent, and there is no `doubt`.
     pub urgent: bool,
+    /// Whether it is a roll call's post, which is answered and changed as a roll call.
+    pub is_order: bool,
     /// Whether its words no longer stand. A roll call's order keeps its `text`, and any other message loses it.
     pub superseded: bool,
     /// Whether that is because its author has withdrawn it. It then has no `file` either.
@@ -376,6 +378,7 @@ impl Tx<'_> {
             request,
             text: entry.message.text.clone(),
             urgent: entry.message.urgent && doubt.is_none(),
+            is_order: self.safety_calls().is_order(entry)?,
             superseded,
             withdrawn: false,
             former_text: None,

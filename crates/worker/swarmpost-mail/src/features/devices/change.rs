@@ -11,10 +11,11 @@ use swarmpost_wire::lock::Lock;
 
 use super::history::Stands;
 use super::{Devices, Tally};
+use crate::features::revisions;
 use crate::features::safety_calls::Shared;
 use crate::features::timers::Setters;
-use crate::features::{receipts, revisions};
 use crate::groups::staff::Dated;
+use crate::letters::hooks::FeatureState;
 use crate::letters::outgoing::custody::{Checked, Kept};
 use crate::people::contacts::About;
 use crate::{MessageRef, Result};
@@ -62,10 +63,10 @@ pub(super) enum Change {
     Stub(PublicKey, MessageId, Kept),
     /// A group's record, in case its swarm has lost it.
     GroupRecord(PublicKey, Box<swarmpost_wire::held::Held>),
-    /// It comes with a message that no longer stands.
+    /// Only earlier backups have it. It now travels as the next does.
     Revision(revisions::Carried),
-    /// It comes with its person's conversation.
-    Receipts(receipts::Carried),
+    /// A new feature needs no variant of its own.
+    OfFeature(FeatureState),
 }
 
 impl Change {
@@ -182,7 +183,7 @@ impl Devices<'_> {
             }
             Change::GroupRecord(key, held) => tx.groups().take_backed_up_record(&key, &held),
             Change::Revision(carried) => tx.take_revision(carried),
-            Change::Receipts(carried) => tx.take_receipts(carried),
+            Change::OfFeature(state) => tx.tell(|feature| feature.take_carried(tx, &state)),
             Change::Missed => self.owe_recent(),
             Change::OnlyFor(_) => Ok(()),
             Change::Conversation(key, about) => self.take_conversation(&key, about),

@@ -346,11 +346,9 @@ impl Devices<'_> {
             | Change::LateTimer(..)
             | Change::SafetyCall(Shared::Call(_) | Shared::Judged(..) | Shared::Heard(..))
             | Change::Missed => true,
-            Change::OnlyFor(_)
-            | Change::Conversation(..)
-            | Change::Moves(..)
-            | Change::Revision(_)
-            | Change::Receipts(_) => is_history,
+            Change::OnlyFor(_) | Change::Conversation(..) | Change::Moves(..) | Change::OfFeature(_) => {
+                is_history
+            }
             Change::LongText(_, of, _) => is_history || of.author == self.0.identity().address(),
             _ => false,
         });

@@ -2,7 +2,7 @@
 
 use swarmpost_base::{MessageId, PublicKey, WallTime};
 use swarmpost_envelope::Address;
-use swarmpost_store::{Body, Listed, Phase, Setting};
+use swarmpost_store::{Body, Listed, Phase, Record, Setting};
 
 use super::change::{Carried, Change, Changes, Countdown};
 use super::copies::RECENT_MESSAGES_MAX;
@@ -69,7 +69,7 @@ impl Devices<'_> {
             ends_at: ends_at.unwrap_or(WallTime(tx.wall().0 + u64::from(timer.seconds) * 1000)),
         };
         let is_new = new || !is_sent && phase == Phase::UnderWay;
-        let revision = tx.revision_to_carry(&conversation, record)?;
+        self.carry_features(&conversation, Some(record), to)?;
         to.push(&kind(Box::new(Carried {
             conversation,
             stands_at: tx.db.carrying().stands_at(row)?,
@@ -80,7 +80,6 @@ impl Devices<'_> {
             endorser: if is_sent { None } else { tx.staff().endorser_of(record)? },
             record: listed.record,
         })));
-        revision.into_iter().for_each(|it| to.push(&Change::Revision(it)));
         long_text.into_iter().for_each(|text| to.push(&Change::LongText(conversation, of, text)));
         for index in (0..parts).filter(|_| has_parts) {
             to.push(&Change::Part { conversation, of, is_new, index, body: tx.db.files().part(row, index)? });
@@ -96,8 +95,20 @@ impl Devices<'_> {
     pub(super) fn carry_conversation(self, key: PublicKey, to: &mut Changes) -> Result<()> {
         self.0.about(&key)?.into_iter().for_each(|about| to.push(&Change::Conversation(key, about)));
         self.0.timers().in_force(&key)?.into_iter().for_each(|timer| to.push(&Change::Timer(key, timer)));
-        self.0.receipts_to_carry(Address(key))?.into_iter().for_each(|it| to.push(&Change::Receipts(it)));
-        Ok(())
+        self.carry_features(&key, None, to)
+    }
+
+    fn carry_features(
+        self,
+        conversation: &PublicKey,
+        letter: Option<&Record>,
+        to: &mut Changes,
+    ) -> Result<()> {
+        self.0.tell(|feature| {
+            let state = feature.carried(self.0, conversation, letter)?;
+            state.into_iter().for_each(|state| to.push(&Change::OfFeature(state)));
+            Ok(())
+        })
     }
 
     /// Writes what is known of a sender's sign-outs and revocation.

@@ -5,18 +5,19 @@ use swarmpost_base::PublicKey;
 use swarmpost_envelope::{Address, Run};
 
 use crate::features::witness::Witness;
+use crate::social::Doubt;
 use crate::table::{Kind, Table};
 use crate::{Result, Tx};
 
 /// For each person, oldest first.
 pub(super) const CONFIRMED: Table<Vec<(Run, Witness)>> = Table::new(Kind::Confirmed);
 const RUNS_KEPT_MAX: usize = 1024;
-/// A run is kept until so many later ones cover it, since those may prove to be a thief's.
-const COVERS_MAX: usize = 8;
+/// The last so many are kept even if a later one covers them, since that may prove to be a thief's.
+const RECENT_RUNS: usize = 64;
 
 /// A person's receipts, on their way to another store.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Carried(Address, Vec<(Run, Witness, Option<PublicKey>)>);
+pub(super) struct Carried(Address, Vec<(Run, Witness, Option<PublicKey>)>);
 
 impl Tx<'_> {
     pub(super) fn note_confirmed(
@@ -26,17 +27,18 @@ impl Tx<'_> {
     ) -> Result<()> {
         let mut all = CONFIRMED.get(self, person.as_bytes())?.unwrap_or_default();
         for (run, letter) in new {
-            if letter.doubt(self, person)?.is_some_and(|it| it != crate::social::Doubt::Unchecked)
+            if letter.doubt(self, person)?.is_some_and(|it| it != Doubt::Unchecked)
                 || all.contains(&(run, letter))
             {
                 continue;
             }
-            let covered = || all.iter().enumerate().filter(|(_, (old, _))| run.covers(*old));
-            let oldest = covered().next().filter(|_| covered().count() >= COVERS_MAX).map(|(place, _)| place);
-            if let Some(place) = oldest.or((all.len() >= RUNS_KEPT_MAX).then_some(0)) {
+            all.push((run, letter));
+            if let Some(place) = all.len().checked_sub(RECENT_RUNS)
+                && all[place + 1..].iter().any(|(later, _)| later.covers(all[place].0))
+            {
                 all.remove(place);
             }
-            all.push((run, letter));
+            all.drain(..all.len().saturating_sub(RUNS_KEPT_MAX));
         }
         CONFIRMED.put(self, person.as_bytes(), &all)
     }
@@ -51,13 +53,13 @@ impl Tx<'_> {
         Ok(false)
     }
 
-    pub(crate) fn receipts_to_carry(&self, person: Address) -> Result<Option<Carried>> {
+    pub(super) fn receipts_to_carry(&self, person: Address) -> Result<Option<Carried>> {
         let Some(all) = CONFIRMED.get(self, person.as_bytes())? else { return Ok(None) };
         let each = all.into_iter().map(|(run, letter)| Ok((run, letter, letter.endorser(self, person)?)));
         Ok(Some(Carried(person, each.collect::<Result<_>>()?)))
     }
 
-    pub(crate) fn take_receipts(&self, Carried(person, all): Carried) -> Result<()> {
+    pub(super) fn take_receipts(&self, Carried(person, all): Carried) -> Result<()> {
         all.iter().try_for_each(|(_, letter, endorser)| letter.adopt(self, person, *endorser))?;
         self.note_confirmed(&person, all.into_iter().map(|(run, letter, _)| (run, letter)))
     }

@@ -13,12 +13,12 @@ use swarmpost_envelope::{Address, Kind, Message, Opened, Run};
 use swarmpost_store::{Mailbox, Record, Setting, To};
 use swarmpost_wire::mail::Page;
 
-pub(crate) use self::confirmed::Carried;
 use super::witness::Witness;
-use crate::letters::hooks::Feature;
+use crate::letters::hooks::{Feature, FeatureState};
 use crate::letters::stored;
 use crate::letters::take::{Letter, Via};
 use crate::social::{InputError, Line};
+use crate::table;
 use crate::{Entry, MessageRef, Result, Row, State, Tx};
 
 /// How many seconds mail waits, as the last page with any mail has shown.
@@ -122,7 +122,10 @@ pub(crate) struct Hooks;
 
 impl Feature for Hooks {
     fn taken(&self, tx: &Tx, _: Row, Letter { record, .. }: &Letter, via: Via) -> Result<()> {
-        if !tx.is_from_another(record) {
+        // A stranger's hidden letter must leave nothing behind.
+        if !tx.is_from_another(record)
+            || !stored::rules(record).is_shown && tx.gate().is_request(&record.from)?
+        {
             return Ok(());
         }
         if let Some(head) = via.head().filter(|head| !head.receipts.is_empty()) {
@@ -162,6 +165,20 @@ impl Feature for Hooks {
     fn emptied(&self, tx: &Tx, conversation: &PublicKey) -> Result<()> {
         held::HELD.remove(tx, &conversation.0)?;
         confirmed::CONFIRMED.remove(tx, &conversation.0)
+    }
+
+    fn carried(
+        &self,
+        tx: &Tx,
+        conversation: &PublicKey,
+        letter: Option<&Record>,
+    ) -> Result<Option<FeatureState>> {
+        let all = if letter.is_none() { tx.receipts_to_carry(Address(*conversation))? } else { None };
+        Ok(all.map(|all| FeatureState::new(table::Kind::Confirmed, &all)))
+    }
+
+    fn take_carried(&self, tx: &Tx, state: &FeatureState) -> Result<()> {
+        state.of(table::Kind::Confirmed).map_or(Ok(()), |all| tx.take_receipts(all))
     }
 
     fn page_came(&self, tx: &Tx, _: &Mailbox, page: &Page) -> Result<()> {
