@@ -48,6 +48,7 @@ class Client:
         text: str = "",
         *,
         file: StrPath | None = None,
+        voice: StrPath | None = None,
         id: str | None = None,
         urgent: bool = False,
         reply: int | None = None,

@@ -1,7 +1,7 @@
 """The `roll-call` commands."""
 
 from ._program import Program, options
-from ._values import Board, BoardEntry, OrderVersion, RollCall, typed
+from ._values import Board, BoardEntry, OrderVersion, RollCall, StrPath, typed
 
 
 class RollCalls:
@@ -17,18 +17,32 @@ class RollCalls:
         """As of the last fetch, oldest first."""
         return self._calls("list", None)
 
-    def start(self, group: str, order: str, *, wait: bool = True, timeout: int | None = None) -> RollCall:
-        return self._calls("start", None, group, order, wait=wait, timeout=timeout)[0]
+    def start(
+        self,
+        group: str,
+        order: str = "",
+        *,
+        voice: StrPath | None = None,
+        wait: bool = True,
+        timeout: int | None = None,
+    ) -> RollCall:
+        return self._calls("start", None, group, order, voice=voice, wait=wait, timeout=timeout)[0]
 
     def remind(self, *, number: int | None = None, wait: bool = True, timeout: int | None = None) -> RollCall:
         """Shows the order again to those who have not answered it."""
         return self._calls("remind", number, wait=wait, timeout=timeout)[0]
 
     def correct(
-        self, order: str, *, number: int | None = None, wait: bool = True, timeout: int | None = None
+        self,
+        order: str = "",
+        *,
+        voice: StrPath | None = None,
+        number: int | None = None,
+        wait: bool = True,
+        timeout: int | None = None,
     ) -> RollCall:
         """Gives the order new words, which every member is asked to answer."""
-        return self._calls("correct", number, order, wait=wait, timeout=timeout)[0]
+        return self._calls("correct", number, order, voice=voice, wait=wait, timeout=timeout)[0]
 
     def close(self, *, number: int | None = None, wait: bool = True, timeout: int | None = None) -> RollCall:
         """Takes the order off every member's screen. Calls for help still reach the board."""

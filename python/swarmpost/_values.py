@@ -25,6 +25,7 @@ class Draft:
     text: str = ""
     _: KW_ONLY
     file: StrPath | None = None
+    voice: StrPath | None = None
     id: str = field(default_factory=new_id)
     urgent: bool = False
     reply: int | None = None
@@ -173,6 +174,9 @@ class RollCall:
     called_at: int
     text: str | None
     """The words in force, unless they have been deleted."""
+    row: int | None
+    file: File | None
+    """The voice note of a spoken order, which is that of the message at `row`."""
     state: State | None
     corrected_at: int | None
     closed: bool
@@ -240,4 +244,5 @@ def typed(kind: type[Value], line: Line) -> Value:
     if issubclass(kind, RollCall):
         answer = line["answer"] and typed(Answer, line["answer"])
         line = line | {"sender": line["from"], "sender_name": line["from_name"], "answer": answer}
+        line |= {"file": line["file"] and typed(File, line["file"])}
     return kind(**{one.name: line[one.name] for one in fields(kind)})

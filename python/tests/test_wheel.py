@@ -8,6 +8,7 @@ import signal
 import sqlite3
 import subprocess
 import sys
+import tempfile
 import time
 import unittest
 from collections.abc import Callable
@@ -112,6 +113,20 @@ class Wheel(unittest.TestCase):
         self.assertEqual((bob.position, len(board.versions)), ({"latitude": -1, "longitude": 29}, 3))
         self.assertTrue(calls.close().closed)
         self.assertRaises(BadInput, calls.remind)
+
+    def test_a_voice_note_and_a_spoken_order_are_saved(self) -> None:
+        sound = b"OggS" + bytes(24) + b"OpusHead" + os.urandom(9000)
+        with tempfile.NamedTemporaryFile() as recording:
+            recording.write(sound)
+            recording.flush()
+            self.bob.add_contact("Ann", self.ann.address())
+            self.ann.send("Bob", voice=recording.name)
+            self.ann.send_many([Draft("Bob", voice=recording.name)])
+            self.ann.groups.create("team", "Bob")
+            self.assertTrue(self.ann.roll_calls.start("team", voice=recording.name).file)
+        saved = [Path(message.path).read_bytes() for message in mail(self.bob, 3) if message.path]
+        self.assertEqual(saved, [sound.ljust(2 * 8188, b"\0")] * 3)
+        self.assertRaises(BadInput, self.ann.send, "Bob", voice=__file__)
 
     def test_the_manuals_examples(self) -> None:
         shutil.copy(INVITE, "invite")

@@ -12,7 +12,7 @@ const [bound, languages, out] = process.argv.slice(2);
 /** The service worker adds it as a header. Guards are at any address, and only the core's worker dials them. */
 const POLICY =
   "default-src 'none'; script-src 'self' 'wasm-unsafe-eval'; style-src 'self'; img-src 'self' blob:; " +
-  "manifest-src 'self'; connect-src 'self' https:; base-uri 'none'; form-action 'none'; " +
+  "media-src blob:; manifest-src 'self'; connect-src 'self' https:; base-uri 'none'; form-action 'none'; " +
   "require-trusted-types-for 'script'; trusted-types own-scripts";
 
 /** @type {Map<string, Buffer>} */

@@ -6,15 +6,35 @@ use std::path::Path;
 
 use swarmpost_base::limits::MESSAGE_BYTES_MAX;
 use swarmpost_client::{Message, PHOTO_FILE_BYTES_MAX};
-use swarmpost_envelope::{is_container, location_warning, without_metadata};
+use swarmpost_envelope::{Location, is_container, location, location_warning, without_metadata};
 
 use super::send::Send;
 
 pub const MESSAGE_LIMIT: (usize, &str) = (MESSAGE_BYTES_MAX, "a message holds at most 25 MiB");
 pub const PHOTO_LIMIT: (usize, &str) = (PHOTO_FILE_BYTES_MAX, "a photo is made from at most 100 MiB");
 
-/// A message with the photo or with this file, if there is either.
+/// A recording, as a voice note. Only a place that it is seen to name stops it, since a recording hides no picture.
+pub fn voice(path: &Path, keep_location: bool) -> anyhow::Result<Message> {
+    let recording = read_bounded(File::open(path), &path.to_string_lossy(), MESSAGE_LIMIT)?;
+    let note = Message::voice(&recording).map_err(|error| {
+        anyhow::anyhow!(
+            "cannot send {} as a voice note: {error}. `send --file` takes any file",
+            path.display()
+        )
+    })?;
+    anyhow::ensure!(
+        keep_location || location(&recording) != Location::Present,
+        "this recording says where it was made. Its recipient would learn that. `send --voice` with \
+         --keep-location sends it as it is"
+    );
+    Ok(note)
+}
+
+/// A message with the voice note, the photo or this file, if there is any.
 pub fn attach(send: &Send, file: Option<&Path>) -> anyhow::Result<Message> {
+    if let Some(path) = &send.voice {
+        return voice(path, send.keep_location);
+    }
     let name = |path: &Path| path.file_name().unwrap_or_default().to_string_lossy().into_owned();
     let read = |path: &Path, limit| read_bounded(File::open(path), &path.to_string_lossy(), limit);
     let attached = match (&send.photo, file) {
@@ -41,6 +61,8 @@ pub fn attach(send: &Send, file: Option<&Path>) -> anyhow::Result<Message> {
         let named = attached.file_name.filter(|_| send.file.len() > 1).unwrap_or("this file".into());
         let remedy = if is_container(&attached.data) {
             "A copy that is saved without the pictures, and with no password, can go"
+        } else if without_metadata(&attached.data).is_err() {
+            "Its metadata cannot be removed here. A copy that is saved as JPEG or MP4 can lose it"
         } else {
             "--photo, or --file with --remove-location, sends it without its metadata"
         };

@@ -13,7 +13,7 @@ use swarmpost_client::requests::{self as ask, Post, Who};
 use swarmpost_client::{Handle, Kind, Message, Packed, Row};
 use tokio::sync::mpsc;
 
-use super::attach::attach;
+use super::attach::{self, attach};
 use super::send::{Send, doubt_queueing, tell_queued};
 use super::{link, session::Session, words::count};
 use crate::{exit::Exit, output::Output};
@@ -30,6 +30,7 @@ struct Written {
     to: String,
     text: Option<String>,
     file: Option<PathBuf>,
+    voice: Option<PathBuf>,
     id: Option<Value>,
     urgent: Option<bool>,
     reply: Option<Row>,
@@ -172,7 +173,7 @@ fn compose(client: &Handle, send: &Send, line: &[u8]) -> anyhow::Result<Post> {
     // Its own count of lines would only mislead.
     let misread =
         |error: serde_json::Error| anyhow::anyhow!(error.to_string().replace(" line 1 column ", " column "));
-    let Written { to, text, file, id, urgent, reply } =
+    let Written { to, text, file, voice, id, urgent, reply } =
         serde_json::from_slice(line.trim_ascii_end()).map_err(misread)?;
     let label = match id {
         None => None,
@@ -182,7 +183,12 @@ fn compose(client: &Handle, send: &Send, line: &[u8]) -> anyhow::Result<Post> {
     };
     // A spreadsheet's empty cell.
     let (text, file) = (text.unwrap_or_default(), file.filter(|path| !path.as_os_str().is_empty()));
-    if text.is_empty() && file.is_none() {
+    let attached = match (&file, voice.filter(|path| !path.as_os_str().is_empty())) {
+        (Some(_), Some(_)) => bail!("it has both `file` and `voice`"),
+        (None, Some(path)) => attach::voice(&path, send.keep_location)?,
+        (file, None) => attach(send, file.as_deref())?,
+    };
+    if text.is_empty() && attached.file_name.is_none() {
         bail!("it has neither `text` nor `file`");
     }
     let about = reply.map(|row| client.call(ask::ReplyTo { to: Who::Named(to.clone()), row })).transpose()?;
@@ -192,7 +198,7 @@ fn compose(client: &Handle, send: &Send, line: &[u8]) -> anyhow::Result<Post> {
         kind,
         about,
         urgent: urgent.unwrap_or(send.urgent),
-        ..attach(send, file.as_deref())?
+        ..attached
     };
     Ok(Post { to: Who::Named(to), packed: Packed::with_compression(&message, !send.no_compress)?, label })
 }

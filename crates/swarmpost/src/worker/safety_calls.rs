@@ -29,7 +29,11 @@ pub enum SafetyCommand {
     /// As an admin, give a group an order that stays on top until each member answers
     Start {
         group: String,
-        order: String,
+        #[arg(required_unless_present = "voice")]
+        order: Option<String>,
+        /// A recording of the order, as for `send --voice`. The words may then be left out
+        #[arg(long, value_name = "PATH")]
+        voice: Option<PathBuf>,
         #[command(flatten)]
         delivery: Delivery,
     },
@@ -57,6 +61,9 @@ pub enum SafetyCommand {
         /// The roll call's number [default: your latest], and then the new words in quotes
         #[arg(required = true, value_name = "ORDER")]
         words: Vec<String>,
+        /// A recording of the new order, as for `send --voice`. The words may then be ""
+        #[arg(long, value_name = "PATH")]
+        voice: Option<PathBuf>,
         #[command(flatten)]
         delivery: Delivery,
     },
@@ -104,8 +111,9 @@ pub async fn run(session: &Session, command: SafetyCommand) -> anyhow::Result<()
     let (client, output) = (&session.offline()?, session.output);
     client.set_receive(Receive::Manual);
     match command {
-        SafetyCommand::Start { group, order, delivery } => {
-            let start = ask::StartSafetyCall { group: ask::Who::Named(group), order };
+        SafetyCommand::Start { group, order, voice, delivery } => {
+            let (order, voice) = (order.unwrap_or_default(), recording(voice)?);
+            let start = ask::StartSafetyCall { group: ask::Who::Named(group), order, voice };
             send_order(client, output, client.call(start).map_err(doubt_queueing)?, delivery).await
         }
         SafetyCommand::Remind { number, text: None, delivery } => {
@@ -114,13 +122,13 @@ pub async fn run(session: &Session, command: SafetyCommand) -> anyhow::Result<()
             send_order(client, output, number, delivery).await
         }
         SafetyCommand::Remind { number, text: Some(order), delivery } => {
-            correct(client, output, number, &order, delivery).await
+            correct(client, output, number, &order, None, delivery).await
         }
-        SafetyCommand::Correct { words, delivery } => {
+        SafetyCommand::Correct { words, voice, delivery } => {
             match (words[0].parse().ok(), &words[..]) {
                 // A number alone is a slip, and must not become everybody's order.
                 (number @ None, [order]) | (number @ Some(_), [_, order]) => {
-                    correct(client, output, number, order, delivery).await
+                    correct(client, output, number, order, recording(voice)?, delivery).await
                 }
                 _ => Err(Exit::BadInput
                     .because("give the new words in quotes, after the roll call's number if any")),
@@ -181,15 +189,21 @@ fn own(client: &Handle, number: Option<u32>) -> anyhow::Result<u32> {
     number.or(latest).ok_or_else(|| Exit::BadInput.because("you have made no roll call"))
 }
 
+fn recording(path: Option<PathBuf>) -> anyhow::Result<Option<Vec<u8>>> {
+    let note = path.map(|path| super::attach::voice(&path, false)).transpose();
+    Ok(note.map_err(|error| Exit::BadInput.because(error))?.map(|note| note.data.into()))
+}
+
 async fn correct(
     client: &Handle,
     output: Output,
     number: Option<u32>,
     order: &str,
+    voice: Option<Vec<u8>>,
     delivery: Delivery,
 ) -> anyhow::Result<()> {
     let number = own(client, number)?;
-    client.call(ask::CorrectSafetyCall { number, order: order.to_owned() }).map_err(doubt_queueing)?;
+    client.call(ask::CorrectSafetyCall { number, order: order.to_owned(), voice }).map_err(doubt_queueing)?;
     send_order(client, output, number, delivery).await
 }
 
@@ -400,7 +414,10 @@ fn describe(call: &SafetyCall) -> String {
         _ => "not sent".to_owned(),
     };
     let (group, time) = (call.group.as_deref().unwrap_or("a group"), words::time(call.called_at));
-    let order = indented(call.text.as_deref().unwrap_or("(The order is no longer on this device.)"));
+    let mut order = indented(call.text.as_deref().unwrap_or("(The order is no longer on this device.)"));
+    if let (Some(row), Some(_)) = (call.row, &call.file) {
+        order += &indented(&format!("(The order is spoken: `swarmpost save {row}` saves it.)"));
+    }
     let change = match (call.replaced_by, call.corrected_at) {
         _ if call.closed => "  CLOSED".to_owned(),
         (Some(later), _) => format!("  REPLACED by roll call {later}"),

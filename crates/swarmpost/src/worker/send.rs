@@ -34,7 +34,7 @@ pub struct Send {
     #[arg(value_name = "ADDRESS", required_unless_present = "json_lines")]
     to: Option<String>,
     /// The message, or - to read it from standard input. After --, it is always taken as it is
-    #[arg(required_unless_present_any = ["file", "photo", "json_lines"], allow_negative_numbers = true)]
+    #[arg(required_unless_present_any = ["file", "photo", "voice", "json_lines"], allow_negative_numbers = true)]
     text: Option<String>,
     /// Attach a file of up to 25 MiB. Every byte arrives. Each of several is a message, and the first has the text
     #[arg(long, value_name = "PATH", num_args = 1.., allow_negative_numbers = true, group = "files")]
@@ -42,6 +42,9 @@ pub struct Send {
     /// Attach a picture without its metadata, and scaled down, most often to 1,280 pixels, if it is a still JPEG, PNG or WebP
     #[arg(long, value_name = "PATH", conflicts_with = "file")]
     pub photo: Option<PathBuf>,
+    /// Attach a recording as a voice note, which is fetched before pictures: WebM, Ogg or MP4 sound, of up to 524 kB
+    #[arg(long, value_name = "PATH", group = "files", conflicts_with_all = ["photo", "remove_location", "revise"])]
+    pub voice: Option<PathBuf>,
     /// Let --file send a picture or video that may say where it was taken, or a document or archive that may hold one
     #[arg(long, requires = "files", conflicts_with = "photo")]
     pub keep_location: bool,
@@ -63,7 +66,7 @@ pub struct Send {
     /// If --id has been used for other words, correct that message
     #[arg(long, requires = "ids", conflicts_with_all = ["file", "photo"])]
     revise: bool,
-    /// Send a message for each line of standard input: an object with `to`, and any of `text`, `file`, `id`, `urgent` and `reply`
+    /// Send a message for each line of standard input: an object with `to`, and any of `text`, `file`, `voice`, `id`, `urgent` and `reply`
     #[arg(long, groups = ["files", "ids"], conflicts_with_all = ["to", "text", "photo", "id"])]
     json_lines: bool,
     #[command(flatten)]
@@ -404,7 +407,12 @@ pub fn text_of(argument: &str) -> anyhow::Result<String> {
 
 fn compose(send: &Send) -> anyhow::Result<Vec<Message>> {
     let mut text = text_of(send.text.as_deref().unwrap_or_default())?;
-    if text.is_empty() && send.text.as_deref() == Some("-") && send.file.is_empty() && send.photo.is_none() {
+    if text.is_empty()
+        && send.text.as_deref() == Some("-")
+        && send.file.is_empty()
+        && send.photo.is_none()
+        && send.voice.is_none()
+    {
         anyhow::bail!("standard input is empty, so there is nothing to send");
     }
     let (mut messages, mut bytes) = (Vec::new(), 0);

@@ -72,9 +72,9 @@ impl Try {
 }
 
 impl Job {
-    /// Whether it has a file, and so needs more than zstd.
-    pub fn has_file(&self) -> bool {
-        self.message.file_name.is_some()
+    /// Whether [`Job::pack`] is not enough for it.
+    pub fn needs_codecs(&self) -> bool {
+        self.message.file_name.is_some() && self.how != Preparation::Voice
     }
 
     /// Does it.
@@ -94,8 +94,12 @@ impl Job {
         }
     }
 
-    /// Packs it without looking at any file.
-    pub fn pack(self) -> Result<Packed, Problem> {
+    /// Packs it without looking for a location.
+    pub fn pack(mut self) -> Result<Packed, Problem> {
+        if self.how == Preparation::Voice {
+            let Message { file_name, data, .. } = Message::voice(&self.message.data).map_err(problem)?;
+            self.message = Message { file_name, data, ..self.message };
+        }
         Packed::new(&self.message).map_err(problem)
     }
 }

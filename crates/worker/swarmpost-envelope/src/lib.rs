@@ -36,6 +36,6 @@ pub use parts::{Manifest, PART_PLAIN_BYTES, Packing};
 pub use run::{RUNS_MAX, Run};
 pub use sketch::Sketch;
 pub use swarmpost_pack::{
-    Location, PHOTO_FILE_BYTES_MAX, PhotoError, abort_on_other_panics, holds_location, is_container,
-    location, location_warning, unpack_sketch, without_metadata,
+    Location, PHOTO_FILE_BYTES_MAX, PhotoError, VOICE_BYTES_MAX, VoiceError, abort_on_other_panics,
+    holds_location, is_container, is_voice_note, location, location_warning, unpack_sketch, without_metadata,
 };

@@ -5,7 +5,7 @@ use std::path::Path;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{WallTime, limits::MESSAGE_BYTES_MAX};
-use swarmpost_pack::PhotoError;
+use swarmpost_pack::{PhotoError, VOICE_STEP_BYTES, VoiceError};
 
 use crate::{HEAD_CONTENT_BYTES_MAX, Kind, MessageRef};
 
@@ -15,6 +15,10 @@ pub const LABEL_BYTES_MAX: usize = 128;
 pub const FILE_NAME_BYTES_MAX: usize = 255;
 /// What [`Message::purpose`] takes of a head.
 const PURPOSE_BYTES_MAX: usize = 64;
+
+// No voice note is small enough to travel in a head, and four steps fill a part.
+const _: () =
+    assert!(VOICE_STEP_BYTES > HEAD_CONTENT_BYTES_MAX && 4 * VOICE_STEP_BYTES == crate::PART_PLAIN_BYTES);
 
 /// Text, a file, or both. Every field is the sender's word, so none is safe to print or use as a path.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,6 +56,16 @@ impl Message {
         let photo = swarmpost_pack::photo(picture)?;
         let Some(extension) = photo.extension else { return Ok(Self::file(name, photo.bytes)) };
         Ok(Self::renamed(name, extension, photo.bytes))
+    }
+
+    /// A recording as a voice note: padded, fetched before any picture, and shown with a player.
+    pub fn voice(recording: &[u8]) -> Result<Self, VoiceError> {
+        swarmpost_pack::voice_note(recording).map(|(name, note)| Self::file(name, note))
+    }
+
+    /// Whether it came from [`Message::voice`].
+    pub fn is_voice(&self) -> bool {
+        self.file_name.as_ref().is_some_and(|name| swarmpost_pack::is_voice_note(name, self.data.len()))
     }
 
     /// What release 0.2.0 made of a picture that [`Message::photo`] accepts, to tell whether that release has sent it.

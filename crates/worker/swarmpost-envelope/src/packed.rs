@@ -37,6 +37,8 @@ impl Packed {
     /// Without compression, a message's size says nothing of its words. See [`Packed::new`].
     pub fn with_compression(message: &Message, compress: bool) -> Result<Self, SealError> {
         message.check()?;
+        // Compression would take the padding off, and show how much of it is silence.
+        let compress = compress && !message.is_voice();
         let has_parts = message.text.len() + message.data.len() > message.head_room();
         let rest =
             has_parts.then(|| Rest::of(message, compress)).map(|rest| rest.sketched(message).unwrap_or(rest));

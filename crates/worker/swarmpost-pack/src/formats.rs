@@ -3,6 +3,8 @@
 use file_format::{FileFormat, Kind};
 use memchr::{memchr, memmem};
 
+use crate::voice::is_matroska_sound;
+
 /// NUT, DV, and the raw files of Sigma, Minolta, Olympus and Panasonic, which the library knows in part or not at all.
 const OTHER_STARTS: [&[u8]; 8] =
     [b"nut/multimedia", b"\x1f\x07\0", b"FOVb", b"\0MRM", b"IIRO", b"IIRS", b"MMOR", b"IIU\0"];
@@ -36,6 +38,9 @@ pub(crate) fn family(file: &[u8]) -> Family {
     }
     if file.starts_with(b"II*\0") || file.starts_with(b"MM\0*") {
         return Family::Tiff;
+    }
+    if is_matroska_sound(file) {
+        return Family::Other;
     }
     // Any of an Ogg's streams may be the video.
     let is_multiplexed = file.starts_with(b"OggS") && memmem::find_iter(file, b"OggS\0\x02").nth(1).is_some();
@@ -73,6 +78,7 @@ pub(crate) fn is_dense_by_nature(file: &[u8]) -> bool {
         [&b"ID3"[..], b"caff", b"#!SILK", b"\x02#!SILK"].iter().any(|start| file.starts_with(start));
     is_signature(file)
         || is_other_sound
+        || is_matroska_sound(file)
         || matches!(FileFormat::from_bytes(file).kind(), Kind::Audio | Kind::Font | Kind::Image)
 }
 

@@ -1,4 +1,4 @@
-//! Fewer bytes: compression, photos and previews.
+//! Fewer bytes: compression, photos, previews and voice notes.
 //!
 //! Every call stands alone, so no message's size depends on another's. Whatever unpacks takes a stranger's bytes,
 //! and bounds its time and memory. Nothing here touches a socket or a disk.
@@ -22,6 +22,7 @@ mod recipe;
 mod sketch;
 mod slow;
 pub mod testing;
+mod voice;
 
 pub use codec::{Codec, RATIO_MAX};
 pub use containers::is_container;
@@ -36,3 +37,4 @@ pub use sketch::{SKETCH_PIXELS, Sketched, unpack_sketch, with_sketch};
 #[cfg(target_family = "wasm")]
 pub use slow::link_slow_codecs;
 use swarmpost_base::panics as guard;
+pub use voice::{VOICE_BYTES_MAX, VOICE_STEP_BYTES, VoiceError, is_voice_note, voice_note};

@@ -268,6 +268,39 @@ fn zeros_after_a_document_are_no_cause_for_a_question() {
     }
 }
 
+/// `file` as gzip, bzip2, xz, and zstd with a window of 2 GiB.
+fn compressed(file: &[u8]) -> [Vec<u8>; 4] {
+    let mut gzip = GzEncoder::new(Vec::new(), Compression::fast());
+    let mut bzip2 = bzip2::write::BzEncoder::new(Vec::new(), bzip2::Compression::fast());
+    let mut xz = lzma_rust2::XzWriter::new(Vec::new(), lzma_rust2::XzOptions::with_preset(0)).unwrap();
+    let mut zstd = zstd::Encoder::new(Vec::new(), 1).unwrap();
+    for packer in [&mut gzip as &mut dyn Write, &mut bzip2, &mut xz, &mut zstd] {
+        packer.write_all(file).unwrap();
+    }
+    let mut zstd = zstd.finish().unwrap();
+    if !file.is_empty() {
+        zstd[5] = (31 - 10) << 3;
+    }
+    [gzip.finish().unwrap(), bzip2.finish().unwrap(), xz.finish().unwrap(), zstd]
+}
+
+#[test]
+fn archives_that_are_empty_or_end_in_zeros_are_read() {
+    let photo = from_phone(&picture(64, 48), 2);
+    let (start, end) = photo.split_at(20);
+    for (kind, zeros) in (0..4).flat_map(|kind| [0, 1, 5000].map(|zeros| (kind, vec![0; zeros]))) {
+        let of = |files: &[&[u8]], after: &[u8]| {
+            let streams = files.iter().flat_map(|file| compressed(file)[kind].clone());
+            location(&[&Vec::from_iter(streams), &zeros, after].concat())
+        };
+        let verdicts =
+            [of(&[b"a report"], b""), of(&[b""], b""), of(&[start, end], b""), of(&[b"a report"], b"more")];
+        assert_eq!(verdicts, [Absent, Absent, Present, Unknown], "{kind} with {} zeros", zeros.len());
+    }
+    let empty = zipped(b"", 0);
+    assert_eq!([location(&empty), location(&[empty, photo].concat())], [Absent, Present]);
+}
+
 #[test]
 fn a_pdfs_index_is_not_taken_for_a_dump_of_a_file() {
     let index = b"xref\n98 2\n0000000760 00000 n \n0000001000 00000 n \n%%EOF\n";

@@ -18,6 +18,8 @@ pub enum Preparation {
     WithLocation,
     /// Not yet: it is attached to a draft, which the worker has not sent off.
     Draft,
+    /// A recording that the page has made, as a voice note.
+    Voice,
 }
 
 /// Why a message was not queued. It stays until the worker answers.

@@ -297,7 +297,7 @@ export async function measure(locator, look) {
   }
 }
 
-export const BROWSER_FLAGS = ["--disable-gpu"];
+export const BROWSER_FLAGS = ["--disable-gpu", "--use-fake-device-for-media-stream"];
 
 /** @param {string} name */
 export function onPath(name) {

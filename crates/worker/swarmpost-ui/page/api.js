@@ -164,6 +164,7 @@ import { shell } from "./shell.js";
  * @property {string} text
  * @property {{name: string, data: ArrayBuffer}} [file]
  * @property {boolean} asPhoto
+ * @property {boolean} [asVoice]
  * @property {boolean} urgent
  * @property {number} [replaces] The unqueued message that it was edited from.
  * @property {number} [reply] The row of the message that it answers.

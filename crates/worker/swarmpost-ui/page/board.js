@@ -4,6 +4,7 @@ import { call } from "./api.js";
 import { ask, attempt, find, make, showAll, submitsOnce } from "./dom.js";
 import { nameOr, time } from "./format.js";
 import { digits, plural, t } from "./language.js";
+import { offerSpeech } from "./recorder.js";
 import { save } from "./save.js";
 
 /**
@@ -52,6 +53,8 @@ const REST_FACTOR = 4;
 const ASKING_MILLISECONDS = 60_000;
 
 const [dialog, choice, box] = [find("dialog", "board"), find("select", "board-choice"), find("input", "board-search")];
+
+const spokenCorrection = offerSpeech(find("textarea", "correction"));
 
 let [number, limit, change] = [0, PAGE_PEOPLE, 0];
 let [isRunning, isStale, wake] = [false, false, () => {}];
@@ -125,7 +128,7 @@ function show({
   unknown_left_out,
 }) {
   const deleted = t("It was deleted here, so this has only those who have replied since.");
-  find("p", "board-order").textContent = partial ? deleted : one.text;
+  find("p", "board-order").textContent = partial ? deleted : one.text || (one.file && t("Voice note"));
   const isUnsent = ["queued", "unknown", "refused"].includes(one.state ?? "");
   const change = one.closed ? t("Closed") : versions.length > 1 && t("Version {version}", { version: versions.length });
   const answers = t("Answers {when}.", { when: asOf(one) });
@@ -211,7 +214,7 @@ function askForCorrection(text) {
   const [correcting, words] = [find("dialog", "correcting"), find("textarea", "correction")];
   words.value = text;
   submitsOnce(find("form", "correction-form"), async () => {
-    await call("CorrectSafetyCall", { number, order: words.value });
+    await call("CorrectSafetyCall", { number, order: words.value, voice: await spokenCorrection() });
     correcting.close();
   });
   correcting.showModal();

@@ -8,6 +8,8 @@ import { isolated, nameOr, size } from "./format.js";
 import { t } from "./language.js";
 import { noteOf, whenNoted, writeNotes } from "./notes.js";
 import { briefly } from "./quotes.js";
+import { record } from "./recorder.js";
+import { RECORDING, fileTitle, playButton } from "./voice.js";
 
 /** @import { Conversation, Unqueued } from "./api.js" */
 /** @import { Draft } from "./drafts.js" */
@@ -132,7 +134,7 @@ export function showComposer(conversation, writable) {
   else showReplied();
   // What was written before the right to post ended stays within reach, to be copied or cleared.
   composer.hidden = !mayWrite && isEmpty(current());
-  send.disabled = find("button", "attach").disabled = find("button", "shoot").disabled = !mayWrite;
+  for (const id of ["send", "attach", "shoot", "record"]) find("button", id).disabled = !mayWrite;
   // On a phone, focus would cover the messages with the keyboard.
   if (switched && !isByFinger()) text.focus();
 }
@@ -143,7 +145,7 @@ export function showUnqueued() {
       "li",
       { className: `unqueued${message.problem ? " refused" : ""}` },
       message.urgent && make("p", { className: "alarm" }, t("Urgent")),
-      message.file_name && make("p", { className: "file" }, make("bdi", {}, message.file_name)),
+      message.file_name && make("p", { className: "file" }, make("bdi", {}, fileTitle(message.file_name))),
       !message.problem && make("progress", { ariaLabel: t("Preparing") }),
       make("p", { className: "text", dir: "auto" }, message.text),
       message.problem
@@ -244,9 +246,11 @@ const showReplied = attempt(async () => {
 function choose(attachment) {
   chosen = attachment;
   find("p", "chosen").hidden = !chosen;
-  find("bdi", "chosen-name").textContent = chosen?.name ?? "";
+  find("bdi", "chosen-name").textContent = fileTitle(chosen?.name ?? "");
+  const isSpoken = attachment?.name === RECORDING;
+  find("span", "chosen-voice").replaceChildren(isSpoken ? playButton(attachment, async () => attachment) : "");
   find("span", "chosen-size").textContent = chosen ? size(chosen.size) : "";
-  find("label", "original-choice").hidden = !PHOTO_TYPES.includes(chosen?.type ?? "");
+  find("label", "original-choice").hidden = isSpoken || !PHOTO_TYPES.includes(chosen?.type ?? "");
   original.checked = !!chosen && originals.has(chosen);
 }
 
@@ -329,6 +333,14 @@ text.oninput = () => {
 find("button", "attach").onclick = () => file.click();
 find("button", "shoot").onclick = () => camera.click();
 find("button", "unreply").onclick = () => replyTo();
+find("button", "record").onclick = attempt(async () => {
+  const [key, file] = [open?.key, await record()];
+  if (!key || !file) return;
+  // The back button may have left the conversation meanwhile.
+  if (key === open?.key) choose(file);
+  else drafts.set(key, { ...draftOf(key), file });
+  keepDraft(key);
+});
 find("button", "unchoose").onclick = () => {
   choose();
   text.dispatchEvent(new Event("input"));

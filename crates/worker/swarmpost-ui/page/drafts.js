@@ -4,6 +4,7 @@ import { call, keepDraftFile, keyBytes, post, unqueuedFile } from "./api.js";
 import { attempt } from "./dom.js";
 import { t } from "./language.js";
 import { inTurn, noteForgotten, noteNames, noteOf, setNote, storedNote } from "./notes.js";
+import { RECORDING } from "./voice.js";
 
 /**
  * @typedef {object} Draft
@@ -107,7 +108,7 @@ async function fetchFile(key, { name, mark }) {
 export function send(key, { text, file, urgent, replaces, reply }, asPhoto, onSent) {
   files.delete(key);
   return inTurn(async () => {
-    await post(key, text, file, { asPhoto, urgent, replaces, reply, draft: storedNote(key) });
+    await post(key, text, file, { asPhoto, asVoice: file?.name === RECORDING, urgent, replaces, reply, draft: storedNote(key) });
     noteForgotten(key, key + DETAILS);
     onSent();
   });

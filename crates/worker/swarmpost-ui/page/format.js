@@ -1,6 +1,6 @@
 // Numbers, times and names as people read them.
 
-import { locales, plural, t } from "./language.js";
+import { digits, locales, plural, t } from "./language.js";
 
 const clock = new Intl.DateTimeFormat(locales, { timeStyle: "short" });
 const calendar = new Intl.DateTimeFormat(locales, { month: "short", day: "numeric" });
@@ -19,6 +19,12 @@ export function time(milliseconds) {
   if (Number.isNaN(date.getTime())) return "";
   const today = date.toDateString() === new Date().toDateString();
   return today ? clock.format(date) : t("{day}, {time}", { day: calendar.format(date), time: clock.format(date) });
+}
+
+/** @param {number} seconds As on a stopwatch. */
+export function minutes(seconds) {
+  const rest = Math.floor(seconds % 60).toLocaleString(locales, { minimumIntegerDigits: 2 });
+  return `${digits(Math.floor(seconds / 60))}:${rest}`;
 }
 
 /** @param {number} milliseconds */

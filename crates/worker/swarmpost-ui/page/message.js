@@ -12,6 +12,7 @@ import { drawRelations } from "./quotes.js";
 import { save } from "./save.js";
 import { shell } from "./shell.js";
 import { view } from "./viewer.js";
+import { fileTitle, isVoice, playButton } from "./voice.js";
 
 /** @import { Attachment, Entry } from "./api.js" */
 
@@ -148,12 +149,13 @@ async function saveText(row) {
  */
 function drawFile(entry, { name, bytes, done_bytes, state, expires_at, reason, may_unpack }) {
   const [{ row }, best] = [entry, bestOf(entry)];
-  const title = [make("bdi", {}, name), ` (${size(bytes)})`];
+  const title = [make("bdi", {}, fileTitle(name)), ` (${size(bytes)})`];
   const [open, fetchNow] = [attempt(() => view(entry)), attempt(() => call("RequestFile", { row }))];
   const earlier = document.querySelector(`#m${row} .picture img`);
   const box = make("div", { className: "file" }, !!best && picture(best, open, earlier));
   if (state === "here") {
     const onclick = attempt(async () => save(await fileOf(row), name));
+    if (isVoice(name)) box.append(playButton(row, () => fileOf(row)));
     box.append(make("button", { className: "save", onclick }, ...title));
   } else if (state === "fetching") {
     box.append(...title, make("progress", { value: done_bytes / bytes, ariaLabel: t("Fetching") }));

@@ -1,11 +1,13 @@
 // Roll calls: starting one, and the orders that stay on top until they are answered.
 
-import { call, keyBytes } from "./api.js";
+import { call, fileOf, keyBytes } from "./api.js";
 import { asOf, openBoard } from "./board.js";
 import { fromCore } from "./core-words.js";
 import { attempt, find, make, showAll, submitsOnce } from "./dom.js";
 import { isolated, nameOr, time } from "./format.js";
 import { plural, t } from "./language.js";
+import { offerSpeech } from "./recorder.js";
+import { playButton } from "./voice.js";
 
 /**
  * @typedef {{latitude: number, longitude: number}} Position
@@ -25,7 +27,9 @@ import { plural, t } from "./language.js";
  * @property {number | null} corrected_at
  * @property {boolean} closed
  * @property {number | null} replaced_by
+ * @property {number | null} row
  * @property {string | null} text
+ * @property {import("./api.js").Attachment | null} file Its voice note.
  * @property {import("./api.js").Entry["state"] | null} state
  * @property {boolean} open
  * @property {(Answer & Fate) | null} answer
@@ -35,6 +39,7 @@ import { plural, t } from "./language.js";
 
 const LOCATING_MILLISECONDS = 30_000;
 
+const spokenOrder = offerSpeech(find("textarea", "order"));
 const [note, place] = [find("textarea", "answer-note"), find("input", "answer-position")];
 
 /**
@@ -120,8 +125,22 @@ function draw(one) {
       stands &&
       (one.text !== null || !answer || one.open) &&
       make("p", { className: "order", dir: "auto" }, one.text ?? gone),
+    !yours && stands && drawSpeech(one),
     make("div", {}, make("span", { role: "status", className: isAlarming ? "danger" : "" }, standing(one)), ...buttons),
   );
+}
+
+/** @param {RollCall} one */
+function drawSpeech({ row, file }) {
+  if (!file || !row) return null;
+  const parts = {
+    here: () => playButton(`order:${row}`, () => fileOf(row)),
+    fetching: () => make("span", { className: "warning" }, t("The spoken order is on its way.")),
+    waiting: () => button(t("Fetch the spoken order"), () => call("RequestFile", { row })),
+  };
+  const lost = () =>
+    make("span", { className: "danger" }, t("The spoken order is not on this device. Ask for it again."));
+  return make("div", {}, (Object(parts)[file.state] ?? lost)());
 }
 
 /** @param {RollCall} one */
@@ -189,7 +208,8 @@ function askForOrder(key, name) {
   find("h2", "calling-title").textContent = t("Roll call in {group}", { group: isolated(name) });
   form.reset();
   submitsOnce(form, async () => {
-    await call("StartSafetyCall", { group: { Key: keyBytes(key) }, order: find("textarea", "order").value });
+    const [order, voice] = [find("textarea", "order").value, await spokenOrder()];
+    await call("StartSafetyCall", { group: { Key: keyBytes(key) }, order, voice });
     dialog.close();
   });
   dialog.showModal();

@@ -8,7 +8,7 @@ const STATES = {
   enough: "",
   little: t("Your mailbox is nearly full, and may refuse large files."),
   only_short: t("Your mailbox is full, and takes only short messages for a while."),
-  exhausted: t("Your mailbox is full, and refuses all mail, even calls for help."),
+  exhausted: t("Your mailbox is full, and refuses all mail but answers to roll calls."),
 };
 const POLL_MILLISECONDS = 200;
 

@@ -30,7 +30,7 @@ async function reach(url, options) {
  * @param {string} path
  * @param {import("./api.js").Written} message
  */
-async function postForm(path, { text, file, asPhoto, urgent, replaces, reply, draft }) {
+async function postForm(path, { text, file, asPhoto, asVoice, urgent, replaces, reply, draft }) {
   const body = new FormData();
   // As blobs, because a form rewrites the line breaks in its strings, and the quotes in its files' names.
   body.set("text", new Blob([text]));
@@ -38,7 +38,8 @@ async function postForm(path, { text, file, asPhoto, urgent, replaces, reply, dr
     body.set("file", new Blob([file.data]));
     body.set("file_name", new Blob([file.name]));
   }
-  if (asPhoto) body.set("photo", "");
+  if (asVoice) body.set("voice", "");
+  else if (asPhoto) body.set("photo", "");
   if (draft !== undefined) body.set("draft", new Blob([draft]));
   if (urgent) body.set("urgent", "");
   if (replaces) body.set("replaces", String(replaces));

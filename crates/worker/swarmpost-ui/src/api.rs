@@ -128,6 +128,7 @@ async fn read_form(key: &str, mut form: Multipart) -> Result<ask::Accept, Failur
             }
             Some("file_name") => message.file_name = Some(field.text().await?),
             Some("photo") => preparation = Preparation::Photo,
+            Some("voice") => preparation = Preparation::Voice,
             Some("draft") => draft = Some(field.text().await?),
             Some("urgent") => message.urgent = true,
             Some("reply") => reply = field.text().await?.parse().ok().map(Row),

@@ -107,7 +107,7 @@ impl Device {
     pub fn begin_preparing(&mut self) -> Result<Option<Vec<u8>>, JsError> {
         while let Some(next) = preparing::first(self)? {
             match preparing::begin(self, &next, true)? {
-                Some((this, job)) if job.has_file() => {
+                Some((this, job)) if job.needs_codecs() => {
                     self.preparing = Some(this);
                     return for_codecs(&job).map(Some);
                 }

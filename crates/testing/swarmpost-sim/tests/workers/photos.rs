@@ -97,3 +97,45 @@ fn a_lone_photo_takes_no_more_requests_than_any_file() {
     };
     assert_eq!(onions(true), onions(false));
 }
+
+/// A recording of about `seconds`, as far as anybody but a player can tell.
+fn voice(seconds: usize) -> Message {
+    let start = include_bytes!("../../../../worker/swarmpost-pack/tests/samples/chromium.webm");
+    Message::voice(&[&start[..300], &vec![7; seconds * 1040]].concat()).unwrap()
+}
+
+#[test]
+fn voice_notes_come_before_the_sketches_of_earlier_photos_and_are_not_compressed() {
+    let mut world = world(1, 8, 10);
+    let (alice, ..) = waiting(&mut world, Profile::EDGE, PHOTOS);
+    let (bob, to) = (writer(&mut world), world.address(alice).0);
+    let notes = [25, 30]
+        .map(|seconds| world.command(bob, |tx| tx.entry(tx.post(&to, voice(seconds), None)?)).unwrap());
+    assert_eq!(notes.each_ref().map(|note| note.parts), [1, 1]);
+    await_outbox(&mut world, bob, MINUTE);
+    world.set_online(alice, true);
+    wait(&mut world, "the notes", MINUTE, |world| delivered(world, alice).len() == 2);
+    assert_eq!(delivered(&world, alice), notes.map(|note| note.id));
+    assert!(legible(&world, alice).len() < PHOTOS / 2, "{}", legible(&world, alice).len());
+    assert!(world.traffic(alice).down_bytes > 2 * 32_768);
+}
+
+#[test]
+fn low_data_mode_holds_back_every_voice_note_but_an_urgent_one_from_a_contact() {
+    let mut world = world(1, 8, 10);
+    let (alice, ..) = waiting(&mut world, Profile::MOBILE, 0);
+    let (bob, stranger, to) = (writer(&mut world), writer(&mut world), world.address(alice).0);
+    let contact = world.address(bob);
+    world.command(alice, |tx| tx.add_contact("Bob", &contact).and_then(|_| tx.set_low_data(true))).unwrap();
+    let ids = [(bob, false), (bob, true), (stranger, true)].map(|(from, urgent)| {
+        let post =
+            |tx: &swarmpost_client::Tx| tx.entry(tx.post(&to, Message { urgent, ..voice(10) }, None)?);
+        let id = world.command(from, post).unwrap().id;
+        await_outbox(&mut world, from, MINUTE);
+        id
+    });
+    world.set_online(alice, true);
+    world.run(MINUTE);
+    assert_eq!(world.look(alice, |tx| tx.progress()).files_waiting, 2);
+    assert_eq!(delivered(&world, alice), [ids[1]]);
+}

@@ -1,7 +1,7 @@
 //! Roll calls: asking a group who is safe, and answering.
 
 use swarmpost_base::Now;
-use swarmpost_mail::social::{Answer, AnswerState, Board, Position, Room, SafetyCall};
+use swarmpost_mail::social::{Answer, AnswerState, Board, Position, Room, SafetyCall, Wording};
 use swarmpost_mail::{Result, Tx};
 
 use super::Who;
@@ -57,8 +57,9 @@ queries!(
 
 commands!(
     /// Asks each member of a group whether they are safe. It takes an admin. Answers with the call's number.
-    fn StartSafetyCall(tx: &Tx, group: Who, order: String) -> Result<u32> {
-        tx.safety_calls().start(&group.recipient(tx)?, &order)
+    /// `voice` is a recording of the order, beside which its text may be empty.
+    fn StartSafetyCall(tx: &Tx, group: Who, order: String, voice: Option<Vec<u8>>) -> Result<u32> {
+        tx.safety_calls().start(&group.recipient(tx)?, Wording { text: &order, voice: voice.as_deref() })
     }
 
     /// Gives the worker's answer, or changes it. `version` is the one that they were shown, or else the one in force.
@@ -75,8 +76,8 @@ commands!(
     }
 
     /// Gives the order new words, which every member is asked to answer.
-    fn CorrectSafetyCall(tx: &Tx, number: u32, order: String) -> Result<()> {
-        tx.safety_calls().correct(number, &order)
+    fn CorrectSafetyCall(tx: &Tx, number: u32, order: String, voice: Option<Vec<u8>>) -> Result<()> {
+        tx.safety_calls().correct(number, Wording { text: &order, voice: voice.as_deref() })
     }
 
     /// Takes the order off every member's screen.

@@ -19,6 +19,8 @@ const RATE_GUESS: u64 = 25_000;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Turn {
     Requested,
+    /// For somebody who cannot read, these are the texts.
+    Voice,
     /// The starts that hold sketches.
     Sketch,
     Small,
@@ -31,6 +33,7 @@ impl Turn {
     pub fn priority(self) -> Priority {
         match self {
             Self::Requested => Priority::Group,
+            Self::Voice => Priority::Voice,
             Self::Sketch => Priority::Sketch,
             Self::Small | Self::Middling | Self::Last => Priority::Part,
         }
@@ -48,8 +51,9 @@ pub(super) struct Next {
 }
 
 /// For each wanted file, what [`swarmpost_mail::Downloading::start_to_ask`] gives, since that opens its head.
+/// Beside that is whether it is a voice note.
 #[derive(Default)]
-pub(super) struct Starts(BTreeMap<Row, Option<usize>>);
+pub(super) struct Starts(BTreeMap<Row, (Option<usize>, bool)>);
 
 impl Starts {
     /// `rate` is the link's, in bytes a second.
@@ -58,13 +62,17 @@ impl Starts {
         let is_soon = files.iter().map(|file| file.bytes_left).sum::<u64>()
             <= rate.unwrap_or(RATE_GUESS) * SOON_SECONDS;
         let next = |&WantedFile { row, mailbox, bytes_left, is_requested }: &WantedFile| {
-            let start = match self.0.get(&row) {
-                Some(start) => *start,
-                None if is_soon && !tx.downloading().expects_more(&mailbox)? => None,
-                None => *self.0.entry(row).or_insert(tx.downloading().start_to_ask(row)?),
+            let (start, is_voice) = match self.0.get(&row) {
+                Some(known) => *known,
+                None if is_soon && !tx.downloading().expects_more(&mailbox)? => (None, false),
+                None => *self
+                    .0
+                    .entry(row)
+                    .or_insert((tx.downloading().start_to_ask(row)?, tx.downloading().is_voice(row)?)),
             };
             let (turn, start) = match (start, bytes_left) {
                 _ if is_requested => (Turn::Requested, None),
+                _ if is_voice => (Turn::Voice, None),
                 (Some(bytes @ 1..), _) => (Turn::Sketch, Some(bytes as u64)),
                 (None, ..=SMALL_FILE_BYTES) => (Turn::Small, None),
                 (None, ..=MIDDLING_FILE_BYTES) => (Turn::Middling, None),
@@ -77,6 +85,6 @@ impl Starts {
 
     /// Whatever a member sent for it, a start is not asked for twice.
     pub fn note_answered(&mut self, row: Row) {
-        self.0.entry(row).and_modify(|start| *start = start.and(Some(0)));
+        self.0.entry(row).and_modify(|(start, _)| *start = start.and(Some(0)));
     }
 }

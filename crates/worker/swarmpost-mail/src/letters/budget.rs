@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use swarmpost_base::PublicKey;
 use swarmpost_envelope::Manifest;
-use swarmpost_store::Setting;
+use swarmpost_store::{Body, Listed, Setting};
 
 use crate::letters::stored;
 use crate::{Disk, Error, Result, Row, Tx};
@@ -53,7 +53,7 @@ impl Tx<'_> {
         Ok(self.db.setting(LOW_DATA)?.unwrap_or(false))
     }
 
-    /// In low-data mode, attachments are fetched only on request. The change covers those now waiting too.
+    /// In low-data mode, attachments are fetched only on request, but for urgent voice notes. The change covers those now waiting too.
     pub fn set_low_data(&self, low_data: bool) -> Result<()> {
         if low_data == self.low_data()? {
             return Ok(());
@@ -61,7 +61,11 @@ impl Tx<'_> {
         self.db.set_setting(LOW_DATA, &low_data)?;
         self.changes.borrow_mut().downloads = true;
         for row in self.db.files().downloads(u32::MAX)? {
-            if low_data { self.db.files().hold(row)? } else { self.want_if_it_fits(row)? }
+            if !low_data {
+                self.want_if_it_fits(row)?;
+            } else if self.intact(row)?.is_none() || !self.is_urgent_speech(&self.listed(row)?)? {
+                self.db.files().hold(row)?;
+            }
         }
         Ok(())
     }
@@ -87,11 +91,18 @@ impl Tx<'_> {
     pub(crate) fn want_if_it_fits(&self, row: Row) -> Result<()> {
         let listed = self.listed(row)?;
         let bytes = stored::manifest(&listed.record).map_or(0, cost);
-        let is_welcome = !self.low_data()? && !self.gate().is_blocked(&listed.record.from)?;
+        let is_welcome = (!self.low_data()? || self.is_urgent_speech(&listed)?)
+            && !self.gate().is_blocked(&listed.record.from)?;
         if is_welcome && self.fits(&listed.conversation, bytes)? && self.check_room(bytes).is_ok() {
             self.want(row, &listed.conversation, bytes)?;
         }
         Ok(())
+    }
+
+    /// For somebody who cannot read, that is the text, which low-data mode never holds back. A stranger's still waits.
+    fn is_urgent_speech(&self, listed: &Listed) -> Result<bool> {
+        let is_urgent = matches!(listed.record.body, Body::Chat { urgent: true, .. });
+        Ok(is_urgent && stored::is_voice(&listed.record) && !self.gate().is_request(&listed.conversation)?)
     }
 
     /// Holds the files of somebody who has just been blocked, or wants again those of somebody who no longer is.

@@ -127,6 +127,11 @@ impl Downloading<'_> {
         Ok(Some(if is_here { 0 } else { sketch.bytes_to_ask() }))
     }
 
+    /// Whether a message's file is a voice note.
+    pub fn is_voice(&self, row: Row) -> Result<bool> {
+        Ok(self.0.intact(row)?.is_some_and(|record| stored::is_voice(&record)))
+    }
+
     /// Keeps what has arrived of a part.
     pub fn store_partial(&self, row: Row, index: u16, body: &[u8]) -> Result<()> {
         if self.is_wanted(row)? {

@@ -74,6 +74,12 @@ pub(crate) fn manifest(record: &Record) -> Option<Manifest> {
     Some(Manifest { bytes, text_bytes, digest, key, packing })
 }
 
+pub(crate) fn is_voice(record: &Record) -> bool {
+    let Body::Chat { file_name: Some(name), parts: Some(parts), .. } = &record.body else { return false };
+    let bytes = parts.bytes.saturating_sub(parts.text_bytes) as usize;
+    parts.packing.is_none() && swarmpost_envelope::is_voice_note(name, bytes)
+}
+
 pub(crate) fn sketch(record: &Record) -> Option<Sketch> {
     let Body::Chat { preview: Some(preview), .. } = &record.body else { return None };
     Sketch::announced(manifest(record)?, preview)

@@ -187,7 +187,7 @@ pub enum LineState {
 }
 
 /// An attachment.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct File {
     /// Safe to join to a folder: it is never a path, hidden, or empty.
     pub name: String,

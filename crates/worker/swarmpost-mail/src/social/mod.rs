@@ -26,7 +26,7 @@ pub use crate::features::receipts::Receipt;
 pub use crate::features::revisions::{CORRECTION_BYTES_MAX, Revised};
 pub use crate::features::safety_calls::{
     Answer, AnswerState, Board, BoardEntry, BoardVersion, Headcount, OwnAnswer, Position, Safety, SafetyCall,
-    SafetyCallError, SafetyCalls,
+    SafetyCallError, SafetyCalls, Wording,
 };
 pub use crate::groups::staff::{
     Colleague, ColleagueState, Difference, DifferenceKind, Doubt, Enrolment, Failure, Import, Invitation,

@@ -11,8 +11,8 @@ mod unknown;
 
 use std::io::{Cursor, Read};
 
-use bzip2::bufread::MultiBzDecoder;
-use flate2::bufread::MultiGzDecoder;
+use bzip2::bufread::BzDecoder;
+use flate2::bufread::GzDecoder;
 use lzma_rust2::XzReader;
 use memchr::memmem;
 use regex::bytes::Regex;
@@ -65,9 +65,10 @@ pub fn is_container(file: &[u8]) -> bool {
 
 impl Container {
     pub fn of(file: &[u8]) -> Option<Self> {
-        const STARTS: [(&[u8], Container); 14] = [
+        const STARTS: [(&[u8], Container); 15] = [
             (b"PK\x03\x04", Container::Zip),
             (b"PK\x07\x08PK", Container::Zip),
+            (b"PK\x05\x06", Container::Zip),
             (compound::START, Container::Compound),
             (b"\x1f\x8b\x08", Container::Gzip),
             (b"\xfd7zXZ\0", Container::Xz),
@@ -87,7 +88,11 @@ impl Container {
             // The rest are known by what may also stand in the metadata of a picture.
             None if Metadata::is_known(file) => None,
             None if is_tar(file) => Some(Self::Tar),
-            None if file.starts_with(b"BZh") && file.get(4..10) == Some(b"1AY&SY") => Some(Self::Bzip2),
+            None if file.starts_with(b"BZh")
+                && matches!(file.get(4..10), Some(b"1AY&SY" | b"\x17rE8P\x90")) =>
+            {
+                Some(Self::Bzip2)
+            }
             None if pdf::is_pdf(file) => Some(Self::Pdf),
             None => match family(file) {
                 Family::Archive => Some(Self::Unopened),
@@ -105,10 +110,18 @@ impl Container {
             Self::Compound => compound::walk(file, budget, visit),
             Self::Other => unknown::walk(file, budget, visit),
             Self::Unopened => None,
-            Self::Gzip => visit_file(MultiGzDecoder::new(file), budget, visit),
-            Self::Bzip2 => visit_file(MultiBzDecoder::new(file), budget, visit),
-            Self::Xz => visit_file(XzReader::new(file, true), budget, visit),
-            Self::Zstd => visit_file(zstd::Decoder::with_buffer(file).ok()?, budget, visit),
+            Self::Gzip => {
+                walk_streams(file, budget, visit, |rest, budget| budget.read(GzDecoder::new(rest)).ok())
+            }
+            Self::Bzip2 => {
+                walk_streams(file, budget, visit, |rest, budget| budget.read(BzDecoder::new(rest)).ok())
+            }
+            Self::Xz => walk_streams(file, budget, visit, |rest, budget| {
+                // Zeros may stand between its streams too.
+                *rest = &rest[rest.iter().position(|&byte| byte != 0)?..];
+                budget.read(XzReader::new(rest, false)).ok()
+            }),
+            Self::Zstd => walk_streams(file, budget, visit, unzstd),
             Self::Signed => signed::walk(file, budget, visit),
             Self::Tar => walk_tar(file, budget, visit),
         }
@@ -121,6 +134,36 @@ fn fixed(pattern: &str) -> Regex {
 
 fn visit_file(from: impl Read, budget: &mut Budget, visit: Visit) -> Option<()> {
     budget.read(from).ok().map(|file| visit(Part::File(&file), budget))
+}
+
+/// Compressed streams that follow one another are one file. Tapes and some copiers put zeros after the last.
+fn walk_streams(
+    mut rest: &[u8],
+    budget: &mut Budget,
+    visit: Visit,
+    next: fn(&mut &[u8], &mut Budget) -> Option<Vec<u8>>,
+) -> Option<()> {
+    let (mut file, zeros) =
+        (next(&mut rest, budget)?, rest.iter().rev().take_while(|&&byte| byte == 0).count());
+    while rest.len() > zeros {
+        budget.spend(PART_BYTES)?;
+        file.append(&mut next(&mut rest, budget)?);
+    }
+    visit(Part::File(&file), budget);
+    Some(())
+}
+
+fn unzstd(rest: &mut &[u8], budget: &mut Budget) -> Option<Vec<u8>> {
+    /// 128 MiB, which is the most that the library takes.
+    const WINDOW_MAX: u8 = (27 - 10) << 3;
+    let mut start: [u8; 6] = rest.split_off(..6)?.try_into().ok()?;
+    // `zstd --long` asks for up to 2 GiB. A shorter window reads the same until it is full.
+    if let [0x28, _, _, _, flags, window] = &mut start
+        && *flags & 0x20 == 0
+    {
+        *window = WINDOW_MAX.min(*window);
+    }
+    budget.read(zstd::Decoder::with_buffer(start.chain(rest)).ok()?.single_frame()).ok()
 }
 
 /// The oldest kind has no mark, and is known by its first header's checksum.
@@ -147,7 +190,9 @@ fn walk_zip(file: &[u8], budget: &mut Budget, visit: Visit) -> Option<()> {
     budget.spend(listing)?;
     budget.spend(count(b"PK\x05\x06").saturating_mul((file.len() + listing) / 64))?;
     let mut archive = ZipArchive::new(Cursor::new(file)).ok()?;
-    let mut is_whole = archive.offset() == 0 && !archive.is_empty() && !archive.has_duplicate_names();
+    let mut is_whole = archive.offset() == 0
+        && archive.is_empty() == file.starts_with(b"PK\x05\x06")
+        && !archive.has_duplicate_names();
     let mut read = Vec::new();
     for index in 0..archive.len() {
         is_whole &= archive.by_index(index).is_ok_and(|entry| visit_file(entry, budget, visit).is_some());

@@ -13,6 +13,7 @@ use regex::bytes::Regex;
 use super::{Budget, Embedded, PART_BYTES, Part, Visit, embedded, fixed, text};
 use crate::formats::{SIGNATURE_BYTES_MAX, is_dense_by_nature};
 
+const BROTLI_WINDOW_BITS_MAX: u8 = 26;
 const BLOCK_BYTES: usize = 512;
 /// Keys and signatures make fewer dense blocks than this, and any photo more.
 const DENSE_BLOCKS_MIN: usize = 4;
@@ -96,8 +97,13 @@ fn unpacked_without_header(file: &[u8], budget: &mut Budget) -> Option<Vec<u8>> 
     if let Some(inflated) = budget.try_read(DeflateDecoder::new(&mut rest)).filter(|_| rest.is_empty()) {
         return Some(inflated);
     }
-    rest = file;
-    let unpacked = budget.try_read(brotli_decompressor::Decompressor::new(&mut rest, 16));
+    let start = match *file {
+        // Brotli reserves the window that a stream asks for. A smaller one reads the same until it is full.
+        [0x11, bits, ..] => [0x11, bits & 0xc0 | (bits & 0x3f).min(BROTLI_WINDOW_BITS_MAX)],
+        _ => *file.first_chunk()?,
+    };
+    rest = &file[start.len()..];
+    let unpacked = budget.try_read(brotli_decompressor::Decompressor::new(start.chain(&mut rest), 16));
     unpacked.filter(|unpacked| rest.is_empty() && !unpacked.is_empty())
 }
 

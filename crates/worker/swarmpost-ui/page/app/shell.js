@@ -34,12 +34,12 @@ export const shell = {
   keepDraftFile: (key, file) =>
     call("KeepDraftFile", { conversation: keyBytes(key), message: { text: "", ...fileFields(file) } }),
 
-  post(key, { text, file, asPhoto, urgent, replaces, reply, draft }) {
+  post(key, { text, file, asPhoto, asVoice, urgent, replaces, reply, draft }) {
     const message = { text, urgent, ...fileFields(file) };
     return call("Accept", {
       to: { Key: keyBytes(key) },
       message,
-      how: asPhoto ? "photo" : "original",
+      how: asVoice ? "voice" : asPhoto ? "photo" : "original",
       replaces: replaces ?? null,
       reply: reply ?? null,
       draft: draft ?? null,

@@ -8,7 +8,7 @@ use swarmpost_wire::mail::Refusal;
 use super::replies::Given;
 use super::versions::Order;
 use super::{Answer, CALLS, Call, SafetyCalls, Version, words_of};
-use crate::social::{Line, LineState};
+use crate::social::{File, Line, LineState};
 use crate::{Result, Row};
 
 /// A roll call that the worker has made or received.
@@ -40,6 +40,8 @@ pub struct SafetyCall {
     pub row: Option<Row>,
     /// That post's order, as the caller wrote it: escape it before showing it.
     pub text: Option<String>,
+    /// That post's voice note, if the order is spoken. Its text may then be empty.
+    pub file: Option<File>,
     /// How far that post has come.
     pub state: Option<LineState>,
     /// Whether it waits for the worker's answer to the words in force. A stranger's never does, nor one that does not bear
@@ -189,6 +191,7 @@ impl SafetyCalls<'_> {
             replaced_by,
             row: line.as_ref().map(|line| line.row),
             state: line.as_ref().map(|line| line.state),
+            file: line.as_ref().and_then(|line| line.file.clone()),
             text: line.map(|line| words_of(&line.text).to_owned()),
             open: !is_answered && !closed && replaced_by.is_none() && self.is_heeded(call)?,
             as_of: if yours { tx.last_sync()? } else { None },

@@ -72,6 +72,8 @@ pub enum SafetyCallError {
     Yours,
     #[error("that roll call's order was cancelled or has disappeared; correct it with new words")]
     OrderGone,
+    #[error("that order's recording is not on this device; fetch it, or correct the order")]
+    VoiceGone,
     #[error("that roll call is closed; correct it to open it again")]
     Closed,
     #[error("roll call {0} has taken that one's place; correct that one to put it on top again")]
@@ -81,6 +83,20 @@ pub enum SafetyCallError {
 impl From<SafetyCallError> for Error {
     fn from(error: SafetyCallError) -> Self {
         InputError::SafetyCall(error).into()
+    }
+}
+
+/// An order in writing, in speech, or in both.
+pub struct Wording<'a> {
+    /// It may be empty beside a recording.
+    pub text: &'a str,
+    /// What [`Message::voice`] takes.
+    pub voice: Option<&'a [u8]>,
+}
+
+impl<'a, T: AsRef<str> + ?Sized> From<&'a T> for Wording<'a> {
+    fn from(text: &'a T) -> Self {
+        Self { text: text.as_ref(), voice: None }
     }
 }
 
@@ -157,11 +173,11 @@ impl Tx<'_> {
 
 impl SafetyCalls<'_> {
     /// Queues an order for a group of which the worker is an admin or a poster. Returns the call's number.
-    pub fn start(self, group: &PublicKey, order: &str) -> Result<u32> {
+    pub fn start<'a>(self, group: &PublicKey, order: impl Into<Wording<'a>>) -> Result<u32> {
         let id = self.sealed(self.0.random_id().0);
         self.note_start(id)?;
         let version = self.next_version(group, Step::Start)?;
-        self.post(group, Label { id, is_first: true, version }, order)?;
+        self.post(group, Label { id, is_first: true, version }, order.into())?;
         Ok(self.get((self.0.identity().address(), id))?.ok_or(InputError::NotAdmin)?.number)
     }
 
@@ -178,23 +194,34 @@ impl SafetyCalls<'_> {
         match order.post() {
             Some(post) if self.why_void(post)?.is_none() => {
                 let label = Label { id: call.id, is_first: false, version: order.version() };
-                self.post(&call.group, label, words_of(&post.message.text))
+                self.repeat(&call.group, label, post)
             }
             _ => Err(SafetyCallError::OrderGone.into()),
         }
     }
 
+    /// Posts the words of an earlier post again, with its recording.
+    fn repeat(self, group: &PublicKey, label: Label, post: &crate::Entry) -> Result<()> {
+        let whole = match self.0.content(post.row) {
+            Ok(whole) if !post.file_deleted => whole,
+            Ok(_) | Err(Error::Incomplete) => return Err(SafetyCallError::VoiceGone.into()),
+            Err(error) => return Err(error),
+        };
+        let voice = whole.is_voice().then_some(&whole.data[..]);
+        self.post(group, label, Wording { text: words_of(&whole.text), voice })
+    }
+
     /// Posts a new version of the order, which every member is asked to answer.
-    pub fn correct(self, number: u32, order: &str) -> Result<()> {
-        self.advance(number, Step::Correction, order)
+    pub fn correct<'a>(self, number: u32, order: impl Into<Wording<'a>>) -> Result<()> {
+        self.advance(number, Step::Correction, order.into())
     }
 
     /// Takes the order off every member's screen. The board stays, and calls for help still reach it.
     pub fn close(self, number: u32) -> Result<()> {
-        self.advance(number, Step::Closing, CLOSING_WORDS)
+        self.advance(number, Step::Closing, CLOSING_WORDS.into())
     }
 
-    fn advance(self, number: u32, step: Step, words: &str) -> Result<()> {
+    fn advance(self, number: u32, step: Step, words: Wording) -> Result<()> {
         let call = self.own(number)?;
         let version = self.next_version(&call.group, step)?;
         self.post(&call.group, Label { id: call.id, is_first: false, version }, words)
@@ -207,9 +234,11 @@ impl SafetyCalls<'_> {
         self.forget(self.get(call.key())?.unwrap_or(call))
     }
 
-    fn post(self, group: &PublicKey, Label { id, is_first, version }: Label, order: &str) -> Result<()> {
-        let (tx, order) = (self.0, order.trim());
-        if !(1..=ORDER_BYTES_MAX).contains(&order.len()) {
+    fn post(self, group: &PublicKey, Label { id, is_first, version }: Label, order: Wording) -> Result<()> {
+        let spoken = order.voice.map(Message::voice).transpose();
+        let spoken = spoken.map_err(|error| InputError::Unreadable(error.to_string()))?;
+        let (tx, order) = (self.0, order.text.trim());
+        if order.len() > ORDER_BYTES_MAX || order.is_empty() && spoken.is_none() {
             return Err(SafetyCallError::BadOrder.into());
         }
         tx.check_access()?;
@@ -217,8 +246,8 @@ impl SafetyCalls<'_> {
         let apart = (!is_first).then(|| format!("-{}", HEXLOWER.encode(&tx.random_id().0[..4])));
         let label = format!("{LABEL}{}{}@{:x}", HEXLOWER.encode(&id.0), apart.unwrap_or_default(), version.0);
         let heading = HEADINGS[version.step().unwrap_or(Step::Start) as usize];
-        let message =
-            Message { label: Some(label), urgent: true, ..Message::text([heading, order].concat()) };
+        let text = [heading, order].concat();
+        let message = Message { label: Some(label), urgent: true, text, ..spoken.unwrap_or_default() };
         // Its ID is random, since a swarm can tell one that comes from a label.
         tx.queue(&Draft::new(Destination::Members(*group), message)).map(drop)
     }

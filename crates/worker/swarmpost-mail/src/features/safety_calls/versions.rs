@@ -8,7 +8,7 @@ use swarmpost_base::{MessageId, WallTime};
 use swarmpost_envelope::{Address, Content, Opened};
 use swarmpost_store::Record;
 
-use super::{CALLS, Call, Label, SafetyCalls, words_of};
+use super::{CALLS, Call, Label, SafetyCalls};
 use crate::social::{Doubt, LineState};
 use crate::{Entry, MessageRef, Result};
 
@@ -257,7 +257,7 @@ impl SafetyCalls<'_> {
         let order = self.order(latest)?;
         let Some(post) = order.post() else { return Ok(false) };
         let label = Label { id: latest.id, is_first: false, version: order.version() };
-        let repeat = || self.post(&latest.group, label, words_of(&post.message.text));
+        let repeat = || self.repeat(&latest.group, label, post);
         Ok(post.outgoing || self.0.unless_rejected(repeat)?.is_some())
     }
 
