@@ -64,7 +64,7 @@ class Client:
         """
         id = new_id() if id is None else id
         given = options(file=file, id=id, urgent=urgent, keep_location=keep_location, wait=wait, timeout=timeout)
-        given += options(reply=reply, revise=revise)
+        given += options(voice=voice, reply=reply, revise=revise)
         try:
             # An argument has a limit, so the text goes by standard input, and that rules `--` out.
             # A space, which the program trims, keeps a name from being taken for an option.

@@ -35,6 +35,10 @@ const words = [
   "CallExpression[callee.name='t'] > :first-child:not(Literal)",
   "CallExpression[callee.name='plural'] > :matches(:nth-child(2), :nth-child(3)):not(Literal)",
 ].map((selector) => ({ selector, message: SAYS }));
+words.push({
+  selector: `:matches(CallExpression[callee.name=/^(call|changeGroup)$/], BinaryExpression[operator=/==/]) > ${TRANSLATED}`,
+  message: "The core's names are never translated.",
+});
 /** These make the translations, or run in threads whose errors are in `core-sentences.js`. */
 const SPEAK_ENGLISH = ["language", "core-*", "app/{worker,codecs,calls,service-worker}"].map(
   (name) => `page/${name}.js`,

@@ -24,6 +24,8 @@
 - [A photo's position inside a document or an archive](locations-in-documents.md)
 - [A chat page that other sites cannot reach](chat-page.md)
 - [Between the page's box and the outbox](page-unqueued.md)
+- [The page in seven languages](languages.md)
+- [Voice notes](voice-notes.md)
 - [An order has versions](order-versions.md)
 - [A name is written once](a-name-is-written-once.md)
 - [Corrections, withdrawals and replies](corrections.md)

@@ -3,7 +3,7 @@
 mod demo;
 mod local;
 mod node;
-mod web;
+pub mod web;
 
 use clap::Subcommand;
 

@@ -91,22 +91,35 @@ fn write_site(site: &Path, out: &Path) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// The invite follows the `#`, which a browser keeps to itself. Capitals make a smaller code.
-fn link(url: &str, invite: &str) -> anyhow::Result<String> {
-    let is_secure =
-        ["https://", "http://localhost:", "http://127.0.0.1:"].iter().any(|start| url.starts_with(start));
-    if !is_secure || url.contains(['#', '?', ' ']) {
-        return Err(
-            Exit::BadInput.because("--link takes the app's address, such as https://mail.example.org/")
-        );
+/// Where the web app is served.
+#[derive(Clone)]
+pub struct App(String);
+
+impl App {
+    pub fn parse(url: &str) -> Result<Self, &'static str> {
+        let is_secure =
+            ["https://", "http://localhost:", "http://127.0.0.1:"].iter().any(|start| url.starts_with(start));
+        if !is_secure || url.contains(['#', '?', ' ']) {
+            return Err("give the app's address, such as https://mail.example.org/");
+        }
+        Ok(Self(url.trim_end_matches('/').to_owned()))
     }
+
+    /// The invite follows the `#`, which a browser keeps to itself. Capitals make a smaller code.
+    pub fn link(&self, invite: &str) -> String {
+        format!("{}/#{}", self.0, invite.to_uppercase())
+    }
+}
+
+fn link(url: &str, invite: &str) -> anyhow::Result<String> {
+    let app = App::parse(url).map_err(|why| Exit::BadInput.because(format!("--link: {why}")))?;
     let invite = crate::worker::account::read_invite(invite)?;
     if !invite.admits_browsers() {
         return Err(Exit::BadInput.because(
             "a browser can reach none of that invite's guards; make a new one with `swarmpost network invite`",
         ));
     }
-    Ok(format!("{}/#{}", url.trim_end_matches('/'), invite.to_string().to_uppercase()))
+    Ok(app.link(&invite.to_string()))
 }
 
 fn write_code(link: &str, path: &Path) -> anyhow::Result<()> {

@@ -11,6 +11,8 @@ use qrcode::{Color, EcLevel, bits, ec};
 use swarmpost_client::social::Invitation;
 use swarmpost_client::{Handle, requests as ask};
 
+use crate::hosting::web::App;
+
 /// A browser is slow to print more.
 const CODES_ON_SHEET: usize = 500;
 const STYLE: &str = "body{font-family:sans-serif}\
@@ -22,8 +24,14 @@ pub fn make_folder(folder: &Path) -> anyhow::Result<()> {
         .with_context(|| format!("cannot make {}", folder.display()))
 }
 
-/// The pages are `SHEET.html`, `SHEET-2.html` and so on.
-pub fn write(client: &Handle, folder: &Path, sheet: &str, ids: &[String]) -> anyhow::Result<()> {
+/// The pages are `SHEET.html`, `SHEET-2.html` and so on. With an `app`, each code is a link that joins by it.
+pub fn write(
+    client: &Handle,
+    folder: &Path,
+    sheet: &str,
+    ids: &[String],
+    app: Option<&App>,
+) -> anyhow::Result<()> {
     let page = |number| {
         folder.join(if number == 1 { format!("{sheet}.html") } else { format!("{sheet}-{number}.html") })
     };
@@ -32,7 +40,7 @@ pub fn write(client: &Handle, folder: &Path, sheet: &str, ids: &[String]) -> any
         invitations
             .iter()
             .try_for_each(|one| write_private(&folder.join(&one.id), &format!("{}\n", one.invite)))?;
-        write_private(&page(number), &render(&invitations)?)?;
+        write_private(&page(number), &render(&invitations, app)?)?;
     }
     // An earlier import's further pages would list people twice.
     let stale = (ids.len().div_ceil(CODES_ON_SHEET) + 1..).map(page);
@@ -46,8 +54,10 @@ fn write_private(path: &Path, text: &str) -> anyhow::Result<()> {
     write().with_context(|| format!("cannot write {}", path.display()))
 }
 
-fn render(invitations: &[Invitation]) -> anyhow::Result<String> {
-    let codes = invitations.iter().map(|one| code(&one.invite)).collect::<anyhow::Result<Vec<_>>>()?;
+fn render(invitations: &[Invitation], app: Option<&App>) -> anyhow::Result<String> {
+    // Capitals make a smaller code.
+    let text = |one: &Invitation| app.map_or(one.invite.to_uppercase(), |app| app.link(&one.invite));
+    let codes = invitations.iter().map(|one| code(&text(one))).collect::<anyhow::Result<Vec<_>>>()?;
     let page = html! {
         (DOCTYPE) meta charset="utf-8"; title { "Swarmpost invites" } style { (Html::from_already_escaped_const(STYLE)) }
         @for (one, code) in invitations.iter().zip(codes) {
@@ -66,9 +76,8 @@ fn render(invitations: &[Invitation]) -> anyhow::Result<String> {
 }
 
 /// A QR code as a PNG in base64, with one pixel to a module.
-fn code(invite: &str) -> anyhow::Result<String> {
-    // Capitals make a smaller code.
-    let bits = bits::encode_auto(invite.to_uppercase().as_bytes(), EcLevel::M)?;
+fn code(text: &str) -> anyhow::Result<String> {
+    let bits = bits::encode_auto(text.as_bytes(), EcLevel::M)?;
     let (version, width) = (bits.version(), bits.version().width() as usize);
     let (data, correction) = ec::construct_codewords(&bits.into_bytes(), version, EcLevel::M)?;
     let mut canvas = Canvas::new(version, EcLevel::M);

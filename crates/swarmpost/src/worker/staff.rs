@@ -13,7 +13,7 @@ use swarmpost_client::{Error, Handle};
 
 use super::link::{self, Patience};
 use super::{invites, owed, send::BRIEF_WAIT, session::Session, words::count};
-use crate::{exit::Exit, output::Output};
+use crate::{exit::Exit, hosting::web::App, output::Output};
 
 const SHEET_BYTES_MAX: u64 = 32 << 20;
 /// A first import adds everybody, and a person is shown only so many.
@@ -24,7 +24,7 @@ const FAILURES_SHOWN: usize = 20;
 pub enum StaffCommand {
     /// List your colleagues, or as the registrar all the staff
     List {
-        /// Only those with each of these words in their name, ID or office
+        /// Only those with each of these words in their name, ID or office, or for the registrar their teams
         search: Vec<String>,
     },
     /// Become the registrar of the people in a spreadsheet, or apply its changes
@@ -41,6 +41,9 @@ pub enum StaffCommand {
         /// Where to write it
         #[arg(long, value_name = "FOLDER")]
         invites: PathBuf,
+        /// The web app's address, so that each printed code is a link that opens it
+        #[arg(long, value_name = "URL", value_parser = App::parse)]
+        app: Option<App>,
     },
 }
 
@@ -51,6 +54,9 @@ pub struct Import {
     /// Where to write each unused invite under its ID, and sheet.html with a code for each
     #[arg(long, value_name = "FOLDER", required_unless_present = "dry_run")]
     invites: Option<PathBuf>,
+    /// The web app's address, so that each printed code is a link that opens it
+    #[arg(long, value_name = "URL", value_parser = App::parse)]
+    app: Option<App>,
     /// Show the differences, and change nothing
     #[arg(long)]
     dry_run: bool,
@@ -106,11 +112,11 @@ pub async fn staff(session: &Session, command: StaffCommand) -> anyhow::Result<(
             check_briefly(&client).await?;
             ("Reinstated", client.call(ask::ReinstateStaff { id })?, waiting)
         }
-        StaffCommand::Replace { one: One { id, waiting }, invites } => {
+        StaffCommand::Replace { one: One { id, waiting }, invites, app } => {
             invites::make_folder(&invites)?;
             check_briefly(&client).await?;
             let person = client.call(ask::ReplaceStaff { id })?;
-            invites::write(&client, &invites, &person.id, std::slice::from_ref(&person.id))?;
+            invites::write(&client, &invites, &person.id, std::slice::from_ref(&person.id), app.as_ref())?;
             output.note(format!("The new invite is {}.", invites.join(&person.id).display()));
             ("Replaced", person, waiting)
         }
@@ -213,7 +219,7 @@ async fn import(client: &Handle, output: Output, given: Import) -> anyhow::Resul
     let mut is_in_force = false;
     if let Some(folder) = &folder {
         invites::make_folder(folder)
-            .and_then(|()| invites::write(client, folder, "sheet", &import.invited))
+            .and_then(|()| invites::write(client, folder, "sheet", &import.invited, given.app.as_ref()))
             .context("the staff is imported, but its invites are not written; import it again")?;
         text += &format!(" {} in {}.", count(import.invited.len() as u64, "unused invite"), folder.display());
         is_in_force = given.waiting.see_through(client, output, true, None).await?;
@@ -263,6 +269,10 @@ fn read_sheet(path: &Path, encoding: &'static Encoding) -> anyhow::Result<String
     };
     read().with_context(|| format!("cannot read {}", path.display()))?;
     ensure!(bytes.len() as u64 <= SHEET_BYTES_MAX, "the file is longer than 32 MiB");
+    ensure!(
+        ![&b"PK\x03\x04"[..], b"\xd0\xcf\x11\xe0"].iter().any(|start| bytes.starts_with(start)),
+        "that is a workbook. Open it, and save its sheet as \"CSV UTF-8\""
+    );
     let (text, used, has_errors) = encoding.decode(&bytes);
     ensure!(
         !has_errors,

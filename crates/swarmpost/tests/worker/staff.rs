@@ -206,6 +206,11 @@ fn a_bad_or_short_file_changes_nothing() {
         page.contains("Zoé &lt;b&gt;7") && page.contains(invite.trim()) && page.matches("<img").count() == 30
     );
 
+    refused(b"PK\x03\x04\xff", &[], "workbook");
+    assert_eq!(office.import(rows(30), &["--app", "http://mail.example.org/"]).code, 2);
+    assert_eq!(office.import(rows(30), &["--app", "https://mail.example.org/"]).code, 0);
+    assert_ne!(fs::read_to_string(office.world.path("invites/sheet.html")).unwrap(), page);
+
     refused(rows(30).replace("\n007", "\n7").as_bytes(), &[], r#"the id \"7\" was \"007\""#);
     refused(rows(12).as_bytes(), &[], "--revoke 18");
     refused(rows(12).as_bytes(), &["--revoke", "17"], "--revoke 18");

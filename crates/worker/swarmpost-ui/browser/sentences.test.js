@@ -50,9 +50,11 @@ test("the core still says each of those sentences", () => {
   const code = sources(/\.(rs|js)$/)
     .join("")
     .replaceAll('\\"', '"');
-  // The core puts some together from parts.
+  // The core puts some together from parts, and SQLite's words are not in its code.
   const parts = (/** @type {string} */ said) =>
-    said.split(/\{\w+\}|…|^(?:this file|name|office) |^there is |column |[.;,:] |\.$/).map((part) => part.trim());
+    said
+      .split(/\{\w+\}|…|^(?:this file|name|office) |^there is |(?<=failed:) (?:disk|database).*|column |[.;,:] |\.$/)
+      .map((part) => part.trim());
   assert.deepEqual(
     SENTENCES.map(({ said }) => said).filter((said) => !parts(said).every((part) => code.includes(part))),
     [],

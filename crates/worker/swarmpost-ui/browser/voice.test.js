@@ -31,6 +31,7 @@ async function speak(page, name, end = "Stop") {
  */
 async function listen(place) {
   await place.getByRole("button", { name: "Listen" }).click();
+  await place.locator("audio").waitFor();
   await place.page().waitForFunction(() => (document.querySelector("audio")?.currentTime ?? 0) > 0.2);
 }
 
@@ -59,7 +60,7 @@ test("a recording outlasts a reload, and arrives as padded Opus at a constant ra
   assert.ok(packets.length > 20 && rates.size === 1 && [...rates][0] <= 8000, [...rates].join());
 });
 
-test("each browser's format plays, goes on while mail comes, and ends with its message", async (context) => {
+test("each browser's format plays, goes on through a redraw, and ends with its message", async (context) => {
   const { amina, page, answer, message, open } = await start(context);
   await open("Amina");
   const [mp4, webm, ogg] = [join(SAMPLES, "chromium.m4a"), join(SAMPLES, "chromium.webm"), join(world.folder, "a.ogg")];
@@ -69,10 +70,12 @@ test("each browser's format plays, goes on while mail comes, and ends with its m
     await listen(message(name));
   }
   const player = await page.locator("audio").elementHandle();
-  amina.run("correct", String(amina.run("history", "Me").at(-1).row), "Listen to this", "--wait");
-  await message("Listen to this").locator("audio").waitFor();
+  // A new name draws her messages anew.
+  await message("webm").evaluate((item) => item.classList.add("old"));
+  await askCore(page, "AddContact", { name: "Amina Diallo", person: amina.address });
+  await page.locator(".message:not(.old) audio").waitFor();
   assert.equal(await player?.evaluate((audio) => Object(audio).paused), false);
-  await message("Listen to this").getByRole("button", { name: "Delete" }).click();
+  await message("webm").getByRole("button", { name: "Delete" }).click();
   await answer("Delete");
   await page.waitForFunction((audio) => Object(audio).paused && !Object(audio).src, player);
 });

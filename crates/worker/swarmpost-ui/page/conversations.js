@@ -2,7 +2,7 @@
 
 import { postWords } from "./core-words.js";
 import { find, make, showAll } from "./dom.js";
-import { nameOr, time } from "./format.js";
+import { because, nameOr, time } from "./format.js";
 import { digits, t } from "./language.js";
 import { briefly } from "./quotes.js";
 
@@ -25,13 +25,21 @@ function plain(name) {
   return name.normalize("NFKC").toLowerCase().trim().replace(/\s+/g, " ");
 }
 
+/** Without accents, or Arabic's vowels and hamzas. */
+const bare = (/** @type {string} */ name) =>
+  plain(name)
+    .normalize("NFD")
+    .replace(/[\u0300-\u036f\u064b-\u065f]/g, "");
+
 /**
  * @param {(Conversation & {unsent: string | false})[]} conversations
  * @param {string} openKey
  */
 export function showConversations(conversations, openKey) {
   const wanted = plain(search.value);
-  const matching = conversations.filter(({ name, address }) => plain(name ?? address ?? "").includes(wanted));
+  const matching = conversations.filter(({ name, address, revoked }) =>
+    bare(`${name ?? address ?? ""} ${revoked ?? ""}`).includes(bare(wanted)),
+  );
   // Names that differ only so are one name, so there is at most one.
   const named = matching.find(({ name }) => plain(name ?? "") === wanted && wanted);
   matching.sort((one, other) => Number(other === named) - Number(one === named));
@@ -51,7 +59,7 @@ export function showConversations(conversations, openKey) {
 /** @param {Conversation & {open: boolean, unsent: string | false}} conversation */
 function draw({ key, name, address, request, blocked, revoked, unread, urgent, last, group, open, unsent }) {
   const tags = [
-    blocked ? t("blocked") : revoked ? t("revoked") : request && t("request"),
+    blocked ? t("blocked") : revoked ? because(t("revoked"), revoked) : request && t("request"),
     urgent && t("urgent"),
     last?.state === "refused" && t("refused"),
     last?.state === "failed" && unsent !== "unsent" && UNSENT.unsent,

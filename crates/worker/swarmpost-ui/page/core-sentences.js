@@ -1,6 +1,7 @@
 // What the core may say on the page, for `core-words.js`. The first that fits counts.
 // A last "…" stands for what the page leaves out, such as advice to run a command. A pair has the core's words, and the page's.
 
+const FULL = "this device cannot store anything, and may be full. Free some room, but do not clear the browser’s data";
 const BEHIND = "this device must first catch up with the network; try again once it is connected";
 
 /** @type {(string | [string, string])[]} */
@@ -33,6 +34,8 @@ const ALL = [
   "the local store is damaged ({detail}); the key is safe, and `swarmpost repair` saves all that is intact",
   "the local store has been replaced or moved while this program had it open; start the program again",
   "the local store is of version {version}, which needs a newer Swarmpost",
+  ["the local store failed: disk I/O error…", FULL],
+  ["the local store failed: database or disk is full…", FULL],
   "the local store failed: {detail}",
   "the outbox is full; wait for it to drain, or cancel some messages",
   "too much is being prepared. Wait a little, or discard what was not sent.",
@@ -66,6 +69,7 @@ const ALL = [
   "this browser has joined no network",
   "this browser already holds another identity",
   "this device does not hold the phrase; only your paper has it",
+  "this browser has lost its invite; ask your coordinator for one",
   "the passphrase is empty",
   "the passphrase is wrong",
   "the key is protected by a passphrase",

@@ -28,7 +28,7 @@ export function fromCore(words) {
 function inPart(name, words) {
   if (name === "why" || name === "wish") return fromCore(words);
   const [, named, more] = /^(.*?)(?:(?:^| and )(\d+) more)?$/s.exec(words) ?? [];
-  const names = named.replace(/(?<=^|, )you(?=$|, )/, t("you"));
+  const names = named.replace(/(?<=^|, )you(?=$|, )/, t("you")).replaceAll(" (revoked)", ` (${t("revoked")})`);
   if (!more) return names;
   return names
     ? t("{names} and {count} more", { names, count: Number(more) })

@@ -3,7 +3,7 @@
 import { call } from "./api.js";
 import { showBackups } from "./backups.js";
 import { fromCore } from "./core-words.js";
-import { ask, attempt, find, make, showAll, submitsOnce } from "./dom.js";
+import { ask, attempt, copies, find, make, showAll, submitsOnce } from "./dom.js";
 import { day, listed } from "./format.js";
 import { t } from "./language.js";
 
@@ -33,7 +33,6 @@ export function showDevices({ standing: { access, enrolment, lock_open, holds_ph
       ? t("You are not enrolled: {reason}.", { reason: fromCore(enrolment.reason ?? "") })
       : "";
   find("span", "shut-out").textContent = (lock_open ? "" : SHUT_OUT[access]) || rebuff;
-  find("p", "holds-phrase").hidden = !holds_phrase;
   showBackups(holds_phrase);
   if (dialog.open) attempt(showOthers)();
   if (!isAsked) return;
@@ -72,9 +71,7 @@ find("button", "show-devices").onclick = attempt(async () => {
   dialog.showModal();
   await call("ReadList");
 });
-find("button", "copy-network-invite").onclick = attempt(async () =>
-  navigator.clipboard.writeText(await call("GetInvite")),
-);
+copies(find("button", "copy-network-invite"), () => call("GetInvite"));
 
 submitsOnce(linkForm, async () => {
   const question = t("Is that device yours, and in front of you? Whoever has it will read your mail and write as you.");

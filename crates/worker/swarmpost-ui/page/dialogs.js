@@ -1,16 +1,47 @@
 // Contacts, groups and one's own address.
 
 import { call, readList, changeGroup, keyText } from "./api.js";
-import { ask, attempt, find, make, showAll, submitsOnce } from "./dom.js";
+import { ask, attempt, copies, find, make, showAll, submitsOnce } from "./dom.js";
 import { isolated, nameOr } from "./format.js";
 import { t } from "./language.js";
-import { drawMembers } from "./members.js";
+import { drawMembers, nameMembers } from "./members.js";
 import { go } from "./navigation.js";
 import { listOwed } from "./owed.js";
 
 /** @import { Conversation, State } from "./api.js" */
 
+/** More colleagues are suggested as the worker types. */
+const SUGGESTIONS = 50;
+
 const lowData = find("input", "low-data");
+/** @type {{state: State, open: Conversation, isAdmin: boolean}} */
+let latest;
+let sought = "";
+
+/** Who is in the open conversation, and who could be added. */
+async function showPeople() {
+  const { state, open, isAdmin } = latest;
+  const { key, address, group } = open;
+  const called = group ? await nameMembers(group) : [];
+  if (key !== latest.open.key) return;
+  showAll(find("div", "details-body"), [{ key, address, group, called }], () =>
+    group ? drawMembers(state, key, group, isAdmin, called) : make("code", {}, address),
+  );
+  if (!isAdmin) return;
+  /** @type {import("./staff.js").Colleague[]} */
+  const staff = await call("ListStaff", { search: sought, limit: SUGGESTIONS });
+  const contacts = state.conversations.flatMap((other) => (other.address && other.name ? [other.name] : []));
+  const colleagues = staff.filter((one) => one.state === "enrolled").map((one) => one.called);
+  showAll(find("datalist", "contacts"), [...new Set([...contacts, ...colleagues])], (value) =>
+    make("option", { value }),
+  );
+}
+
+find("dialog", "details").addEventListener("input", ({ target }) => {
+  if (!(target instanceof HTMLInputElement) || !target.list) return;
+  sought = target.value;
+  attempt(showPeople)();
+});
 
 /**
  * @param {State} state
@@ -53,14 +84,9 @@ export function showDialogs(state, open) {
     textContent: group ? groupEnding : blocked ? t("Unblock") : t("Block"),
     onclick: part,
   });
-  const memberNames = state.conversations.filter((other) => other.address && group?.members.includes(other.address));
-  const source = { key, address, group, names: memberNames.map((one) => [one.address, one.name]).sort() };
-  showAll(find("div", "details-body"), [source], () =>
-    group ? drawMembers(state, key, group, isAdmin) : make("code", {}, address),
-  );
+  latest = { state, open, isAdmin };
+  if (find("dialog", "details").open) attempt(showPeople)();
 
-  const names = state.conversations.flatMap((other) => (other.address && other.name ? [other.name] : []));
-  showAll(find("datalist", "contacts"), isAdmin ? names : [], (value) => make("option", { value }));
   const memberForm = find("form", "member-form");
   memberForm.hidden = !isAdmin;
   memberForm.onsubmit = attempt(async () => {
@@ -104,8 +130,11 @@ function openAfresh(id) {
   const dialog = find("dialog", id);
   dialog.querySelectorAll("form").forEach((form) => form.reset());
   find("ul", "group-owed").replaceChildren();
+  find("div", "details-body").replaceChildren();
+  sought = "";
   dialog.showModal();
   attempt(id === "me" ? showCode : listOwed)();
+  if (id === "details") attempt(showPeople)();
 }
 
 async function showCode() {
@@ -144,7 +173,7 @@ opensConversation("group-form", async () => {
 });
 
 lowData.onchange = attempt(() => call("SetLowData", { on: lowData.checked }));
-find("button", "copy").onclick = attempt(() => navigator.clipboard.writeText(find("code", "address").innerText));
+copies(find("button", "copy"), () => find("code", "address").innerText);
 
 for (const button of document.querySelectorAll("button")) {
   const { opens, closes } = button.dataset;

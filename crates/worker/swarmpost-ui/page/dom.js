@@ -1,6 +1,7 @@
 // Building the page. Strings only ever become text nodes, so other people's words cannot become markup.
 
 import { fromCore } from "./core-words.js";
+import { t } from "./language.js";
 
 /**
  * @template {keyof HTMLElementTagNameMap} Tag
@@ -127,6 +128,22 @@ export function ask(question, verb) {
   dialog.returnValue = "";
   dialog.showModal();
   return new Promise((resolve) => (dialog.onclose = () => resolve(dialog.returnValue === "agreed")));
+}
+
+const COPIED_MILLISECONDS = 2000;
+
+/**
+ * @param {HTMLButtonElement} button
+ * @param {() => string | Promise<string>} text What it puts on the clipboard.
+ */
+export function copies(button, text) {
+  const label = button.textContent;
+  button.ariaLive = "polite";
+  button.onclick = attempt(async () => {
+    await navigator.clipboard.writeText(await text());
+    button.textContent = t("✓ Copied");
+    setTimeout(() => (button.textContent = label), COPIED_MILLISECONDS);
+  });
 }
 
 /**

@@ -12,5 +12,6 @@ new MutationObserver(() => {
     return;
   // Neither does anything on a stray Enter that cannot be undone.
   const done = [...document.querySelectorAll("dialog[open] [data-closes]")].at(-1);
-  (done instanceof HTMLElement ? done : find("div", "scroller")).focus({ preventScroll: true });
+  const places = [done, find("div", "scroller"), find("aside", "roll-calls"), document.querySelector("nav")];
+  Object(places.find((place) => place?.checkVisibility())).focus?.({ preventScroll: true });
 }).observe(document.body, { subtree: true, childList: true, attributeFilter: ["hidden", "open"] });

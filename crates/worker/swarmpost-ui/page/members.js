@@ -8,18 +8,30 @@ import { plural, t } from "./language.js";
 /** @import { Group, State } from "./api.js" */
 
 /**
+ * The state has only addresses, and names only those with whom there is a conversation.
+ * @param {Group} group
+ * @returns {Promise<[string, string | null][]>}
+ */
+export async function nameMembers({ members, admins, posters }) {
+  const addresses = [...new Set([...members, ...admins, ...posters])];
+  const names = await call("NamePeople", { addresses });
+  return addresses.map((address, place) => [address, names[place]?.replace(/\(revoked\)$/, `(${t("revoked")})`)]);
+}
+
+/**
  * @param {State} state
  * @param {string} key
  * @param {Group} group
  * @param {boolean} isAdmin
+ * @param {[string, string | null][]} called From `nameMembers`.
  */
-export function drawMembers(state, key, group, isAdmin) {
+export function drawMembers(state, key, group, isAdmin, called) {
   const { admins, posters, members, member_count, state: membership } = group;
   // The last list that came has the worker in it, and no later one will come.
   if (membership === "removed") return make("p", {}, t("You were removed, so this device cannot tell who is in it."));
   if (membership === "left" || membership === "closed")
     return make("p", {}, t("This device no longer follows who is in it."));
-  const names = new Map(state.conversations.map(({ address, name }) => [address, name])).set(state.address, t("You"));
+  const names = new Map(called).set(state.address, t("You"));
   /**
    * @param {string} verb
    * @param {string} question
@@ -59,7 +71,9 @@ export function drawMembers(state, key, group, isAdmin) {
   const [found, person] = [make("ul", {}), make("input", { required: true, autocomplete: "off", dir: "auto" })];
   person.setAttribute("list", "contacts");
   const onsubmit = attempt(async () => {
-    found.replaceChildren(drawOne((await call("FindPerson", { person: person.value })).address));
+    const { address, name } = await call("FindPerson", { person: person.value });
+    if (!names.has(address)) names.set(address, name);
+    found.replaceChildren(drawOne(address));
   });
   const label = make("label", {}, t("Change a member, by name or address"), person);
   const known = [...new Set([...admins, ...posters])];

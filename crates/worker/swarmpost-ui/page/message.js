@@ -7,6 +7,7 @@ import { fromCore, postWords } from "./core-words.js";
 import { ask, attempt, make } from "./dom.js";
 import { because, isolated, nameOr, period, size, time } from "./format.js";
 import { t } from "./language.js";
+import { withLinks } from "./links.js";
 import { bestOf, picture } from "./picture.js";
 import { drawRelations } from "./quotes.js";
 import { save } from "./save.js";
@@ -87,7 +88,8 @@ export function drawMessage(entry, where, goTo) {
     ...drawRelations(entry, where, goTo),
     file && drawFile(entry, file),
     unsent && !!file?.done_bytes && make("progress", { value: file.done_bytes / file.bytes, ariaLabel: t("Sending") }),
-    text !== "" && make("p", { className: "text", dir: "auto" }, inGroup ? postWords(text) : text, !!cut && "…"),
+    text !== "" &&
+      make("p", { className: "text", dir: "auto" }, ...withLinks(inGroup ? postWords(text) : text), !!cut && "…"),
     !!cut && make("button", { onclick: attempt(() => saveText(row)) }, t("Save the whole text")),
     !!entry.may_acknowledge &&
       mayWrite &&

@@ -84,11 +84,14 @@ export function setNote(name, text) {
   timer ??= setTimeout(writeNotes, WRITE_MILLISECONDS);
 }
 
-/** One that fails is tried again with the next. */
+/** One that fails is tried again, since a full disk may get room with no signal. */
 export function writeNotes() {
   clearTimeout(timer);
   timer = undefined;
-  if (unwritten().length > 0) tryInTurn(write);
+  if (unwritten().length === 0) return;
+  tryInTurn(write).then(() => {
+    if (unwritten().length > 0) timer ??= setTimeout(writeNotes, WRITE_MILLISECONDS);
+  });
 }
 
 // A phone may end a page that is out of sight, with no warning.

@@ -90,7 +90,7 @@ find("button", "vouch").onclick = attempt(async () => {
   const question = t(
     "Has each of your devices that changed this group connected since the loss, and is nobody whom you removed among its members?",
   );
-  if (await ask(question, t("Vouch"))) await changeGroup(key, t("Vouch"));
+  if (await ask(question, t("Vouch"))) await changeGroup(key, "Vouch");
 });
 find("button", "go-on").onclick = attempt(async () => {
   const key = openKey;

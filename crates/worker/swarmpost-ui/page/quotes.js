@@ -4,6 +4,7 @@ import { postWords } from "./core-words.js";
 import { attempt, make } from "./dom.js";
 import { nameOr } from "./format.js";
 import { t } from "./language.js";
+import { fileTitle } from "./voice.js";
 
 /** @import { Entry } from "./api.js" */
 
@@ -15,7 +16,7 @@ import { t } from "./language.js";
 export function briefly({ text, superseded, withdrawn, kind }, fileName) {
   if (withdrawn) return t("This message was withdrawn");
   if (superseded && !text) return t("These words no longer stand");
-  return kind === "withdrawal" ? t("Withdraws an earlier message") : text || (fileName ?? "");
+  return kind === "withdrawal" ? t("Withdraws an earlier message") : text || fileTitle(fileName ?? "");
 }
 
 /**

@@ -38,6 +38,7 @@ import { playButton } from "./voice.js";
  */
 
 const LOCATING_MILLISECONDS = 30_000;
+const NOTE_BYTES_MAX = 500;
 
 const spokenOrder = offerSpeech(find("textarea", "order"));
 const [note, place] = [find("textarea", "answer-note"), find("input", "answer-position")];
@@ -169,6 +170,13 @@ function standing(one) {
   return `${answer.needs_help ? t("You need help.") : t("You are safe.")} ${fate}`;
 }
 
+/** @param {string} text As an Arabic keyboard may write a position. */
+const inLatinDigits = (text) =>
+  text
+    .replace(/[٠-٩۰-۹]/g, (digit) => String(digit.charCodeAt(0) % 16))
+    .replaceAll("٫", ".")
+    .replaceAll("،", ",");
+
 /** @param {RollCall} one */
 function askForAnswer({ number, version, answer }) {
   const [dialog, form] = [find("dialog", "answering"), find("form", "answer-form")];
@@ -178,12 +186,19 @@ function askForAnswer({ number, version, answer }) {
   place.value = answer?.position ? `${answer.position.latitude}, ${answer.position.longitude}` : "";
   submitsOnce(form, async () => {
     const needs_help = find("input", "answer-help").checked;
-    const position = place.value.trim() ? await call("ReadPosition", { text: place.value }) : null;
+    const position = place.value.trim() ? await call("ReadPosition", { text: inLatinDigits(place.value) }) : null;
     await call("AnswerSafetyCall", { number, version, answer: { needs_help, note: note.value, position } });
     dialog.close();
   });
   dialog.showModal();
 }
+
+// The limit is in bytes, of which most scripts take two or three a letter. A call for help must not fail on it.
+const cutNote = () => {
+  const { read } = new TextEncoder().encodeInto(note.value, new Uint8Array(NOTE_BYTES_MAX));
+  if (read < note.value.length) note.value = note.value.slice(0, read);
+};
+note.addEventListener("input", cutNote);
 
 find("button", "locate").onclick = attempt(async () => {
   place.placeholder = t("Locating…");

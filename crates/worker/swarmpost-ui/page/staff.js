@@ -2,7 +2,7 @@
 
 import { call, keyText } from "./api.js";
 import { fromCore } from "./core-words.js";
-import { ask, attempt, find, make, showAll } from "./dom.js";
+import { ask, attempt, copies, find, make, showAll } from "./dom.js";
 import { because, isolated } from "./format.js";
 import { t } from "./language.js";
 import { go } from "./navigation.js";
@@ -24,6 +24,8 @@ import { go } from "./navigation.js";
 
 /** More are found by searching. */
 const PEOPLE_SHOWN = 50;
+/** How xlsx and ods start, and how xls does. */
+const WORKBOOKS = ["PK\x03\x04", "\xd0\xcf\x11\xe0"];
 const CHECK_MS = 30_000;
 const SHEET_BYTES_MAX = 32 * 1024 * 1024;
 /** Those who are shut out come first, so that a long list hides none. */
@@ -60,6 +62,7 @@ export async function showStaff({ standing: { enrolment } }) {
   find("p", "nobody").textContent = enrolment.state === "waiting" ? WAITING : NOBODY;
   find("button", "show-staff").hidden = enrolment.state === "none";
   find("p", "staff-standing").textContent = because(STANDINGS[enrolment.state], fromCore(enrolment.reason ?? ""));
+  find("button", "write-registrar").hidden = enrolment.state !== "enrolled";
   find("label", "staff-import").hidden = !isRegistrar && enrolment.state !== "none";
   if (dialog.open) await list();
 }
@@ -98,11 +101,6 @@ function draw({ id, called, office, address, state, queued, teams, missing_from,
     await call("ReplaceStaff", { id });
     await showInvite(id);
   };
-  const write = async () => {
-    const key = keyText(await call("OpenConversation", { person: address }));
-    document.querySelectorAll("dialog").forEach((open) => open.close());
-    go(key);
-  };
   return make(
     "li",
     {},
@@ -116,13 +114,20 @@ function draw({ id, called, office, address, state, queued, teams, missing_from,
     make(
       "menu",
       {},
-      state === "enrolled" && button(t("Write"), write),
+      state === "enrolled" && button(t("Write"), () => writeTo(address)),
       isRegistrar && !address && !isOut && button(t("Invite"), () => showInvite(id)),
       isRegistrar && !isOut && button(t("Revoke"), revoke),
       isRegistrar && isOut && button(t("Reinstate"), () => checkStaff().then(() => call("ReinstateStaff", { id }))),
       isRegistrar && button(t("Replace"), replace),
     ),
   );
+}
+
+/** @param {string | null} person */
+async function writeTo(person) {
+  const key = keyText(await call("OpenConversation", { person }));
+  document.querySelectorAll("dialog").forEach((open) => open.close());
+  go(key);
 }
 
 /** @param {string} id */
@@ -136,6 +141,8 @@ async function showInvite(id) {
 /** @param {File} file */
 async function read(file) {
   if (file.size > SHEET_BYTES_MAX) throw new Error(t("The file is longer than 32 MiB."));
+  const start = String.fromCharCode(...new Uint8Array(await file.slice(0, 4).arrayBuffer()));
+  if (WORKBOOKS.includes(start)) throw new Error(t("That is a workbook. Open it, and save its sheet as “CSV UTF-8”."));
   // This goes by a byte order mark, and the core refuses a name that has lost a letter.
   const reader = new FileReader();
   await new Promise((resolve, reject) => Object.assign(reader, { onload: resolve, onerror: reject }).readAsText(file));
@@ -146,9 +153,15 @@ async function read(file) {
 async function checkStaff() {
   await call("CheckStaff", {});
   const end = performance.now() + CHECK_MS;
-  while (!(await call("IsStaffChecked", {}))) {
-    if (performance.now() > end) throw new Error(t("This change needs the network, which has not answered."));
-    await new Promise((resolve) => setTimeout(resolve, 200));
+  const notice = find("p", "staff-checking");
+  try {
+    while (!(await call("IsStaffChecked", {}))) {
+      notice.hidden = false;
+      if (performance.now() > end) throw new Error(t("This change needs the network, which has not answered."));
+      await new Promise((resolve) => setTimeout(resolve, 200));
+    }
+  } finally {
+    notice.hidden = true;
   }
 }
 
@@ -187,6 +200,5 @@ for (const id of ["show-staff", "show-organisation"]) {
     return list();
   });
 }
-find("button", "copy-invite").onclick = attempt(() =>
-  navigator.clipboard.writeText(find("code", "invite-text").innerText),
-);
+find("button", "write-registrar").onclick = attempt(() => writeTo("registrar"));
+copies(find("button", "copy-invite"), () => find("code", "invite-text").innerText);

@@ -82,7 +82,11 @@ export async function showThread(conversation, ownAddress) {
 
   const { name, address, request, blocked, group } = open;
   find("h2", "title").textContent = nameOr(name, address);
-  find("p", "subtitle").textContent = group ? describe(group) : name && nameOr(null, address);
+  find("p", "subtitle").textContent = group
+    ? describe(group)
+    : open.revoked
+      ? t("This address is revoked. It was that of {owner}.", { owner: isolated(open.revoked) })
+      : name && nameOr(null, address);
   const readOnly = group?.announce && !group.may_post ? t("Only admins can post in this group.") : "";
   const ending = blocked ? t("You blocked this sender.") : ENDINGS[group?.state ?? "active"];
   find("div", "request").hidden = !request || !!ending;

@@ -78,7 +78,13 @@ impl Files {
 
     /// Joins or restores, and gives a ticket. The same phrase keeps the mail that is here, and replaces the passphrase.
     pub async fn found(&self, founding: JsValue, passphrase: Option<String>) -> Result<Vec<u8>, JsError> {
-        let founder = check(&take(&founding)?)?;
+        let mut founding = take(&founding)?;
+        if let Founding::Restore { invite, phrase } = &mut founding
+            && invite.trim().is_empty()
+        {
+            *invite = self.stored_invite(Identity::from_phrase(phrase)?)?;
+        }
+        let founder = check(&founding)?;
         let name = store_name(&founder.identity);
         let is_here = self.pool.contains(&name).map_err(failure)?;
         let (is_taken, is_key_damaged) = match self.key() {
@@ -135,6 +141,18 @@ impl Files {
         Ok(keys()?
             .query_row("SELECT file, is_phrase_written FROM key", [], |row| row.try_into())
             .optional()?)
+    }
+
+    /// Nobody is told to keep their invite, and the phrase opens the store that has it.
+    fn stored_invite(&self, identity: Identity) -> Result<String, JsError> {
+        let name = store_name(&identity);
+        if !self.pool.contains(&name).map_err(failure)? {
+            return Err(failure("that is not the recovery phrase of this address"));
+        }
+        let invite = open(&name, identity).and_then(|store| store.read(wall(), |tx| tx.invite()));
+        Ok(invite
+            .map_err(|_| failure("this browser has lost its invite; ask your coordinator for one"))?
+            .to_string())
     }
 
     fn has_store(&self) -> bool {

@@ -113,6 +113,23 @@ fn a_board_tells_the_silent_from_those_who_have_it_and_a_reminder_spares_those_w
 }
 
 #[test]
+fn an_answer_to_an_order_that_is_over_ten_minutes_old_does_not_wait() {
+    let (mut org, all) = Org::of::<3>(82, 1);
+    org.call_roll();
+    org.world.run(Duration::from_mins(11));
+    for worker in all {
+        org.world.set_receive(worker, Receive::Push);
+        org.world.set_online(worker, true);
+    }
+    let has_it = |world: &World, worker| !world.look(worker, |tx| tx.safety_calls().list()).is_empty();
+    org.world.wait_for("the order", PATIENCE, |world| all.iter().all(|worker| has_it(world, *worker)));
+    all.iter().for_each(|worker| org.give(*worker, false));
+    org.world.run(Duration::from_secs(10));
+    let states = all.map(|worker| org.calls(worker)[0].answer.as_ref().unwrap().state);
+    assert_eq!(states, [AnswerState::Saved; 3]);
+}
+
+#[test]
 fn a_call_for_help_leaves_at_once_and_other_replies_are_spread_over_ten_minutes() {
     let (mut org, all) = Org::of::<6>(81, 1);
     org.call_roll();

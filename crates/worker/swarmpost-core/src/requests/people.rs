@@ -100,6 +100,11 @@ queries!(
         Person::of(tx, tx.resolve_person(&person)?)
     }
 
+    /// What a list of members calls each of these addresses, if anything.
+    fn NamePeople(tx: &Tx, addresses: Vec<String>) -> Result<Vec<Option<String>>> {
+        addresses.iter().map(|address| tx.name_even_revoked(&tx.resolve_person(address)?)).collect()
+    }
+
     /// The person with this key.
     fn GetPerson(tx: &Tx, key: Address) -> Result<Person> {
         Person::of(tx, key)

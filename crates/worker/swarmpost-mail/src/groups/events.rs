@@ -125,7 +125,7 @@ impl Tx<'_> {
     }
 
     pub(super) fn name_or_address(&self, person: &Address) -> Result<String> {
-        self.name_of(person)?.map_or_else(|| self.address_text(person), Ok)
+        self.name_even_revoked(person)?.map_or_else(|| self.address_text(person), Ok)
     }
 
     /// A few of `people` by name, and how many more there are with the `others`.

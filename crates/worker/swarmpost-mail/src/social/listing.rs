@@ -340,6 +340,14 @@ impl Tx<'_> {
         if chosen.is_some() { Ok(chosen) } else { self.staff().name_of(person) }
     }
 
+    /// The same for a list or a log, where a revoked colleague must not be a bare address.
+    pub fn name_even_revoked(&self, person: &Address) -> Result<Option<String>> {
+        match self.name_of(person)? {
+            None => Ok(self.staff().former_name(person)?.map(|name| format!("{name} (revoked)"))),
+            name => Ok(name),
+        }
+    }
+
     fn line_of_head(&self, entry: &Entry) -> Result<Line> {
         let about = self.about(&entry.conversation)?.unwrap_or_default();
         let request = !entry.outgoing && self.is_request(&entry.conversation, &about)?;

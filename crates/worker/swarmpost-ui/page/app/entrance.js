@@ -106,6 +106,7 @@ async function begin() {
   const account = await owner.call("account");
   keepApp();
   find("p", "restore-note").hidden = !account;
+  invites[1].required = !account;
   if (!account) return show("joining");
   if (account.has_passphrase) return show("unlocking");
   await open(await owner.call("unlock"));

@@ -61,8 +61,8 @@ function after(name, holds, milliseconds, work) {
 }
 
 /** @param {import("../api.js").State} state */
-export function showKeeping({ online, progress, unqueued }) {
-  const unsent = progress.queued - progress.owed + progress.unknown + progress.refused + unqueued.length;
+export function showKeeping({ online, progress }) {
+  const unsent = progress.queued - progress.owed + progress.unknown + progress.refused;
   find("span", "eviction-text").textContent = plural(
     unsent,
     "{count} unsent message could be lost if this device runs out of room.",

@@ -1,6 +1,6 @@
 // A new device's side of linking: it shows a code, and waits for the other device's answer.
 
-import { find } from "../dom.js";
+import { copies, find } from "../dom.js";
 import { Ended } from "./calls.js";
 import * as owner from "./owner.js";
 
@@ -26,3 +26,5 @@ export async function awaitGrant(invite, onCode) {
     }
   }
 }
+
+copies(find("button", "copy-link-code"), () => find("code", "link-code").innerText);

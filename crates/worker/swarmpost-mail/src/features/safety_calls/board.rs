@@ -13,8 +13,8 @@ use super::judging::Verdict;
 use super::versions::{Order, Step, Version, Wording};
 use super::{Answer, Call, Position, SafetyCall, SafetyCalls, words_of};
 use crate::people::contacts::About;
-use crate::people::names::fold;
 use crate::social::GROUP_MEMBERS_MAX;
+use crate::social::search::folding::fold;
 use crate::{Result, Row};
 
 /// [`BoardEntry::has_written`] looks at least this far back, since the order may be gone, or have come after the mail.
@@ -173,7 +173,7 @@ fn numbered<'a>(call: &Call, order: &'a Order) -> (Vec<Option<&'a Wording>>, Vec
 impl SafetyCalls<'_> {
     /// The board of one of the worker's own calls. It lists `limit` people in each state, of those who match `search`.
     pub fn board(self, number: u32, search: &str, limit: u32) -> Result<Board> {
-        let (tx, call, search) = (self.0, self.own(number)?, fold(search));
+        let (tx, call, search) = (self.0, self.own(number)?, fold(search.trim()));
         let (members, staff) = (self.members(&call)?, tx.staff().by_address()?);
         let (contacts, writers) = (self.contacts()?, self.writers(&call)?);
         let mut all = self.heard(call.id)?;
@@ -251,7 +251,7 @@ impl SafetyCalls<'_> {
                 let text = fold(&Vec::from_iter(texts.into_iter().flatten().map(String::as_str)).join(" "));
                 let address = person.filter(|_| search.starts_with("sp1")).map(|it| tx.address_text(&it));
                 let is_address = address.transpose()?.is_some_and(|address| address.starts_with(&search));
-                if !is_address && !search.split(' ').all(|word| text.contains(word)) {
+                if !is_address && !search.split_whitespace().all(|word| text.contains(word)) {
                     continue;
                 }
             }

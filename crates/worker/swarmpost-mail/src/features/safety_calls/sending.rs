@@ -128,8 +128,23 @@ impl SafetyCalls<'_> {
     fn answer_each(self, numbers: Vec<u32>, answer: &Answer, shown: Option<Version>) -> Result<Vec<u32>> {
         let stamp = self.stamp();
         numbers.iter().try_for_each(|number| self.spread(*number, answer, stamp, shown))?;
+        numbers.iter().try_for_each(|number| self.hasten(&self.numbered(*number)?))?;
         self.0.set_setting(LAST_ANSWERED, &numbers)?;
         Ok(numbers)
+    }
+
+    /// The wait hides who answers just after an order. So it counts from the order, and whoever comes later has less of it
+    /// or none: their visit may be short.
+    fn hasten(self, call: &Call) -> Result<()> {
+        let order = self.order(call)?;
+        let (Some(unsent), Some(post)) = (self.unsent(call)?, order.post()) else { return Ok(()) };
+        let (now, ends_at) = (self.0.wall(), post.saved_at.unwrap_or(post.stored_at) + DELAY_MAX);
+        if unsent.awaits_reinstatement() || unsent.leaves_at <= ends_at {
+            return Ok(());
+        }
+        let leaves_at =
+            if ends_at <= now { 0 } else { self.0.random(|random| random.random_range(now.0..ends_at.0)) };
+        self.put_unsent(&Unsent { leaves_at: WallTime(leaves_at), ..unsent })
     }
 
     /// No board may call them safe while they need help. So that goes to every open or recent call, even a deleted one,

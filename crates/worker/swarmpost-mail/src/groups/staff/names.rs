@@ -11,6 +11,7 @@ use super::lists::Rosters;
 use super::orders::Order;
 use super::{PEOPLE, Person, Staff, StaffError};
 use crate::people::names::fold;
+use crate::social::search::folding;
 use crate::social::{InputError, is_request};
 use crate::table::{Kind, Table};
 use crate::{Result, Tx};
@@ -65,13 +66,14 @@ pub enum ColleagueState {
 impl Tx<'_> {
     /// The organisation's people in whose name, ID or office each word of `search` occurs, by name.
     pub fn colleagues(&self, search: &str, limit: usize) -> Result<Vec<Colleague>> {
-        let (search, mut found) = (fold(search), PEOPLE.all(self)?);
+        let (search, mut found) = (folding::fold(search), PEOPLE.all(self)?);
         let is_registrar = self.staff().is_registrar()?;
         found.retain(|person| is_registrar || !person.entry.is_only_invited());
-        found.retain(|Person { entry: Entry { id, details, .. }, .. }| {
+        found.retain(|Person { entry: Entry { id, details, .. }, teams, .. }| {
             search.is_empty() || {
-                let text = fold(&format!("{} ({id}) {}", details.name, details.office));
-                search.split(' ').all(|word| text.contains(word))
+                let teams = Vec::from_iter(teams.iter().flatten().map(String::as_str)).join(" ");
+                let text = folding::fold(&format!("{} ({id}) {} {teams}", details.name, details.office));
+                search.split_whitespace().all(|word| text.contains(word))
             }
         });
         found.sort_by_cached_key(|one| (one.entry.details.name.to_lowercase(), one.entry.id.clone()));

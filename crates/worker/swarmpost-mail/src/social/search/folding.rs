@@ -9,7 +9,7 @@ const ZEROS: [u32; 17] = [
     0x1040, 0x17e0,
 ];
 
-pub(super) fn fold(text: &str) -> String {
+pub(crate) fn fold(text: &str) -> String {
     if text.is_ascii() {
         return text.to_ascii_lowercase();
     }

@@ -2,7 +2,7 @@
 //! the message itself.
 
 mod excerpt;
-mod folding;
+pub(crate) mod folding;
 
 use std::collections::{BTreeMap, btree_map::Entry};
 

@@ -1,4 +1,4 @@
-// What only the web app does about languages, and a member of staff's first minute.
+// Getting into the web app: in another language, as a member of staff, and without the passphrase.
 
 import assert from "node:assert/strict";
 import { join } from "node:path";
@@ -55,4 +55,20 @@ test("a member of staff writes without first facing the 24 words", async (contex
   await page.locator("#back").click();
   await button("Show it").click();
   await page.locator("#words li").last().waitFor();
+});
+
+test("the phrase alone replaces a forgotten passphrase", async (context) => {
+  const { page, button, phrase, address } = await (await Phone.of(context, world)).join();
+  await button("Me").click();
+  await button("Set a passphrase").click();
+  for (const id of ["#new-passphrase", "#new-passphrase-again"]) await page.locator(id).fill("open sesame");
+  await button("Set it").click();
+  await button("Lock now").click();
+  await button("I have forgotten it").click();
+  await page.locator("#restore-phrase").fill(newWorker().run("phrase")[0].phrase);
+  await button("Restore").click();
+  await page.getByRole("alert").getByText("not the recovery phrase of this address").waitFor();
+  await page.locator("#restore-phrase").fill(phrase);
+  await button("Restore").click();
+  await page.locator("#address", { hasText: address }).waitFor({ state: "attached" });
 });
