@@ -27,7 +27,9 @@ Steps are 8,188 bytes, a quarter of a part. They add 4 kB to a note on average, 
 
 ## Fetching
 
-Notes take a turn before the sketches. Low-data mode would have held back a spoken order, so it lets urgent notes through from accepted conversations. All others wait for a press, since a talkative group could spend 4 MB an hour.
+Notes have a priority of their own, before the sketches. Sorting them first within the sketches' priority was not enough: behind 12 photos on the simulated `edge` link, 10 sketches still came before the second note, probably since they had been asked for before its head arrived. The price is that a read guard sees which requests are for voice.
+
+Low-data mode would have held back a spoken order, so it lets urgent notes through from accepted conversations. All others wait for a press, since a talkative group could spend 4 MB an hour.
 
 A receipt for an order leaves when its words arrive, as before. So "have it" does not cover the recording.
 

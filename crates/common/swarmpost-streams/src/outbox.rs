@@ -24,6 +24,8 @@ pub enum Class {
     Notice,
     /// See [`Priority::Backlog`].
     Backlog,
+    /// See [`Priority::Voice`].
+    Voice,
     /// See [`Priority::Sketch`].
     Sketch,
     /// See [`Priority::Part`].
@@ -37,6 +39,7 @@ impl From<Priority> for Class {
             Priority::Newest => Self::Newest,
             Priority::Group => Self::Group,
             Priority::Backlog => Self::Backlog,
+            Priority::Voice => Self::Voice,
             Priority::Sketch => Self::Sketch,
             Priority::Part => Self::Part,
         }

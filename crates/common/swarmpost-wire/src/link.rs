@@ -373,6 +373,8 @@ pub enum Priority {
     Group,
     /// Pictures' sketches. After a backlog, even one that had to be asked for again, and before other parts.
     Sketch,
+    /// Voice notes. After a backlog, and before any sketch, even one that was asked for earlier.
+    Voice,
 }
 
 impl Priority {
@@ -383,8 +385,9 @@ impl Priority {
             Self::Newest => 1,
             Self::Group => 2,
             Self::Backlog => 3,
-            Self::Sketch => 4,
-            Self::Part => 5,
+            Self::Voice => 4,
+            Self::Sketch => 5,
+            Self::Part => 6,
         }
     }
 }

@@ -193,12 +193,6 @@ fn compose(client: &Handle, send: &Send, line: &[u8]) -> anyhow::Result<Post> {
     }
     let about = reply.map(|row| client.call(ask::ReplyTo { to: Who::Named(to.clone()), row })).transpose()?;
     let kind = if label.is_some() { send.kind() } else { Kind::Message };
-    let message = Message {
-        text,
-        kind,
-        about,
-        urgent: urgent.unwrap_or(send.urgent),
-        ..attached
-    };
+    let message = Message { text, kind, about, urgent: urgent.unwrap_or(send.urgent), ..attached };
     Ok(Post { to: Who::Named(to), packed: Packed::with_compression(&message, !send.no_compress)?, label })
 }

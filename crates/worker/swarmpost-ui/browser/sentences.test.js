@@ -53,7 +53,7 @@ test("the core still says each of those sentences", () => {
   // The core puts some together from parts, and SQLite's words are not in its code.
   const parts = (/** @type {string} */ said) =>
     said
-      .split(/\{\w+\}|…|^(?:this file|name|office) |^there is |(?<=failed:) (?:disk|database).*|column |[.;,:] |\.$/)
+      .split(/\{\w+\}|…|^(?:this file|name|office) |^there is |: (?:disk I|database or).*|column |[.;,:] |\.$/)
       .map((part) => part.trim());
   assert.deepEqual(
     SENTENCES.map(({ said }) => said).filter((said) => !parts(said).every((part) => code.includes(part))),

@@ -108,7 +108,14 @@ async function fetchFile(key, { name, mark }) {
 export function send(key, { text, file, urgent, replaces, reply }, asPhoto, onSent) {
   files.delete(key);
   return inTurn(async () => {
-    await post(key, text, file, { asPhoto, asVoice: file?.name === RECORDING, urgent, replaces, reply, draft: storedNote(key) });
+    await post(key, text, file, {
+      asPhoto,
+      asVoice: file?.name === RECORDING,
+      urgent,
+      replaces,
+      reply,
+      draft: storedNote(key),
+    });
     noteForgotten(key, key + DETAILS);
     onSent();
   });

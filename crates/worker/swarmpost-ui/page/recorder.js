@@ -8,8 +8,8 @@ import { RECORDING, playButton } from "./voice.js";
 /** With its container, 30 s then fit into one part of 32 kB. */
 const BITS_A_SECOND = 7500;
 const SECONDS_MAX = 300;
-/** An older Safari has none of them, and records AAC. */
-const TYPES = ["audio/webm;codecs=opus", "audio/ogg;codecs=opus", "audio/mp4;codecs=opus"];
+/** Ogg adds the fewest bytes. An older Safari has none of them, and records AAC. */
+const TYPES = ["audio/ogg;codecs=opus", "audio/webm;codecs=opus", "audio/mp4;codecs=opus"];
 
 const [dialog, elapsed] = [find("dialog", "recording"), find("p", "recorded")];
 let isBusy = false;
