@@ -256,7 +256,8 @@ impl Reading {
         }
         let routine = self.wanted_since.is_none() && self.finished_at(network).is_some();
         let is_live = self.front.open.as_ref().is_some_and(|open| open.resting_since.is_some());
-        let is_thrifty = self.shared && self.wanted_since.is_none() && cuts.is_spell();
+        let is_thrifty =
+            self.shared && self.wanted_since.is_none() && cuts.is_spell() || routine && tx.low_data()?;
         self.front.exchange.extras =
             if stored.in_order { Extras::default() } else { slices::asking_for_marks(tx, network, &stored)? };
         if let Some(epochs) = tx.incoming().shown_in(&self.mailbox)? {
@@ -270,7 +271,7 @@ impl Reading {
             _ if self.shared => Priority::Group,
             _ => Priority::Newest,
         };
-        self.front.ask(network, now, &stored, fetch, priority, !routine && !is_thrifty);
+        self.front.ask(network, now, &stored, fetch, priority, !is_thrifty);
         self.front.open.iter_mut().for_each(|open| open.is_live = is_live);
         Ok(())
     }

@@ -104,6 +104,8 @@ pub(crate) struct Request {
     pub is_read: bool,
     /// Whether its answer begins with a short frame. A group's then passes the later frames of all other groups.
     pub opens_short: bool,
+    /// Whether it is a poll that nobody waits for.
+    pub is_routine: bool,
     /// Whether the guard answers it from a [`Branch`]. It then has that one's route, and no use for a reader.
     pub is_claim: bool,
     pub name: OnionName,
@@ -443,8 +445,9 @@ impl Requests {
         let (priority, started, is_lone) = (*priority, *started, first && last);
         // A claim's frames are short, and yet leave all together.
         let is_run = *is_claim && !is_lone;
-        // Waiting mail in several frames fills the link, however short those are. A routine poll has one route.
-        let is_bulk = !is_lone && bytes > PACKET_PAYLOAD_BYTES && flight.request.routes.len() > 1;
+        // Waiting mail in several frames fills the link, however short those are.
+        let is_awaited = flight.request.routes.len() > 1 && !flight.request.is_routine;
+        let is_bulk = !is_lone && bytes > PACKET_PAYLOAD_BYTES && is_awaited;
         if last {
             self.end(stream, Failure::Unsettled);
         }

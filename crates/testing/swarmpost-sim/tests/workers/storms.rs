@@ -271,3 +271,25 @@ fn a_poller_takes_the_answer_to_its_first_read_however_late_that_is() {
         delivered(world, bob).contains(&letter)
     });
 }
+
+#[test]
+fn a_poll_that_is_lost_beyond_its_guard_fails_only_in_low_data_mode() {
+    use swarmpost_wire::peer::{Forward, PeerFrame};
+
+    let failures = |is_low_data: bool| {
+        let mut world = world(9, 6, 5);
+        let alice = worker_on(&mut world, Profile { loss: 0.0, ..Profile::MOBILE });
+        world.command(alice, |tx| tx.set_low_data(is_low_data)).unwrap();
+        world.set_receive(alice, POLL);
+        world.run(MINUTE);
+        let (members, seen, mut is_lost) = (world.nodes(NodeRole::Storage), world.events(alice).len(), false);
+        world.filter_frames(move |_, to, frame| {
+            let is_onion =
+                members.contains(&to) && matches!(frame, PeerFrame::Forward(_, Forward::Open { .. }));
+            !is_onion || std::mem::replace(&mut is_lost, true)
+        });
+        world.run(MINUTE);
+        world.events(alice)[seen..].iter().filter(|event| matches!(event, Event::FetchFailed { .. })).count()
+    };
+    assert_eq!([false, true].map(failures), [0, 1]);
+}

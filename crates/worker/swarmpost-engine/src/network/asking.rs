@@ -144,6 +144,7 @@ impl Network {
                 ask.request.op,
                 mail::Op::Fetch(mail::Fetch { span: mail::Span::Latest { .. }, .. })
             ),
+            is_routine: extras.get(mail::ROUTINE).is_some(),
             is_claim: false,
             name: OnionName::of(&onion.payload),
             priority: ask.priority,
@@ -193,6 +194,7 @@ impl Network {
             checked: None,
             is_read: true,
             opens_short: false,
+            is_routine: false,
             is_claim: true,
             name: claim.onion,
             priority,
