@@ -14,6 +14,7 @@
 - [Blocks that a worker's devices share](shared-blocks.md)
 - [A change that waited assumes nothing](intents.md)
 - [The poster shuts people out](who-is-out.md)
+- [A cheap waking for staff](cheap-waking.md)
 - [Posting is not administering](posters.md)
 - [Checking a post's author](authors.md)
 - [What a stranger, or a former admin, can make a device do](strangers.md)

@@ -14,8 +14,7 @@ It passed runs in which followers waited half a minute, since it tested the five
 
 A first storm of 400 wakers on 0.08 of a core failed 22% of its fetches, and yet no follower waited over 2.7 s. The promise broke only with twice the crowd on less CPU.
 
-Wakers are not yet enrolled staff, and have no book. Real enrolment puts notices in each mailbox, which the checker would take for mail that nobody sent, and must come before the backlogs are loaded.
-Thin wakers were not needed on one machine: no class was starved, and the lab used under 7 of its cores.
+[Staff in the lab](staff-in-the-lab.md) came later.
 
 ## Where the time goes
 
