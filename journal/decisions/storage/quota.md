@@ -14,3 +14,18 @@ no drop freed them, and the empty mailbox refused even text until they expired. 
 
 The loser has sent its parts for nothing if the mailbox stays full for a day. A part is refused as soon as its own message could not fit, so that happens only in a race.
 A flood of parts can now take a quota each day in one mailbox, where it took one each fortnight. The same sender could already do far more by writing to made-up keys.
+
+## Dropped mail
+A drop frees the quota, but the log is cut only from its start, so the bytes stay until they expire. On `fleet.toml`'s skew one mailbox gets 40 GB in 14 days, and an owner who drops lets all of it in. No [levelling](../directory/levelling.md) can place that.
+
+| option | why not, or why |
+|---|---|
+| Rewrite the log without dropped mail | It costs the disk time that mail lacks, and changes every copy's format. |
+| Count all mail against twice the quota | A flooder could then shut a mailbox for 14 days, even to orders, and its owner could do nothing. |
+| **Count dropped mail beyond one quota, against all but short messages** | Chosen. Files and long texts are 97% of the bytes. |
+
+A ledger keeps what was dropped in lots of a sixteenth of the quota, each until its newest head expires. That counts up to 250 MB too much, and costs most mailboxes one pair of numbers.
+A newcomer's snapshot already calls such mail gone, so it counts each such entry as it replays the log. An empty mailbox is put to rest, and forgets what was dropped, only if that is under a thousandth of the quota.
+A group that changes its posting key is forgiven its dropped posts with the rest. After a loss two quotas of dropped mail are free, because mail that [goes again](../../bugs/N4034-dropped-mail-fills-quota.md) may be dropped twice.
+
+It costs this: somebody who sends a mailbox 8 GB keeps files out of it until they expire, where its owner could drop them before. Short messages are still bounded only by the [ration](../../bugs/K32-flood-fills-the-disks.md). Mail that was dropped before the upgrade is not counted.

@@ -11,7 +11,8 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::index::Index;
 use crate::ledger::Checkpoint;
 
-const VERSION: u8 = 4;
+const VERSION: u8 = 5;
+const VERSION_WITHOUT_DROPS: u8 = 4;
 /// A cheap disk reads this much log in under a second.
 const LOG_BYTES: u64 = 8 << 20;
 /// Short messages make one due this many times between two batches.
@@ -47,12 +48,18 @@ impl Checkpoints {
 }
 
 pub fn write(index: &dyn Index, checkpoints: &[Checkpoint]) -> io::Result<()> {
-    index.write_checkpoint(&seal(VERSION, &checkpoints))
+    let dropped = Vec::from_iter(checkpoints.iter().map(|checkpoint| &checkpoint.dropped));
+    index.write_checkpoint(&seal(VERSION, &(checkpoints, dropped)))
 }
 
 /// None if the file is missing or damaged. The log has it all.
 pub fn read(index: &dyn Index) -> Vec<Checkpoint> {
-    unseal(VERSION, &index.read_checkpoint().ok().flatten().unwrap_or_default()).unwrap_or_default()
+    let bytes = index.read_checkpoint().ok().flatten().unwrap_or_default();
+    let Some((mut checkpoints, dropped)) = unseal::<(Vec<Checkpoint>, Vec<_>)>(VERSION, &bytes) else {
+        return unseal(VERSION_WITHOUT_DROPS, &bytes).unwrap_or_default();
+    };
+    checkpoints.iter_mut().zip(dropped).for_each(|(checkpoint, dropped)| checkpoint.dropped = dropped);
+    checkpoints
 }
 
 /// `value`, between a version and a checksum.

@@ -274,15 +274,21 @@ impl Desk<'_> {
         }
     }
 
+    /// For all but short messages. Dropped mail stays on the disk until it expires, and only a quota of it is free.
     fn free_bytes(&self, mailbox: &MailboxId) -> u64 {
-        self.free_bytes_with(mailbox, 0)
+        let uncounted = self.rules().mailbox_bytes_max.saturating_mul(if self.is_healing() { 2 } else { 1 });
+        let dropped = self.ledger.mailbox(mailbox).map_or(0, |mailbox| mailbox.dropped.excess(uncounted));
+        self.free_bytes_with(mailbox, 0).saturating_sub(dropped)
+    }
+
+    /// Lost mail that goes again may be some that its reader had dropped. It must not keep new mail out.
+    fn is_healing(&self) -> bool {
+        self.custody().is_some_and(|it| it.epochs.is_healing(self.network.roster.time()))
     }
 
     fn free_bytes_with(&self, mailbox: &MailboxId, reserve: u64) -> u64 {
         let proposed = self.leader.draft.tail(mailbox).map_or(0, |tail| tail.charge);
-        // Lost mail that goes again may be some that its reader had dropped. It must not keep new mail out.
-        let is_healing = self.custody().is_some_and(|it| it.epochs.is_healing(self.network.roster.time()));
-        let quotas = if is_healing && !self.is_again { 2 } else { 1 };
+        let quotas = if self.is_healing() && !self.is_again { 2 } else { 1 };
         self.rules()
             .mailbox_bytes_max
             .saturating_mul(quotas)

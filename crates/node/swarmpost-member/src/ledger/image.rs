@@ -7,7 +7,7 @@ use swarmpost_wire::mail::Item;
 
 use super::keys::Generation;
 use super::mailbox::Lapses;
-use super::{Fault, Header, Ids, Ledger, Mailbox, Returned, Slot};
+use super::{Dropped, Fault, Header, Ids, Ledger, Mailbox, Returned, Slot};
 use crate::command::{LANES, Lanes};
 use crate::index::Index;
 
@@ -23,7 +23,7 @@ pub fn rescued_head<'a>(rescued: &'a Rescued, slot: &Slot) -> Option<&'a Item> {
 pub struct Image {
     header: Header,
     /// In the order of their places, each with all its slots.
-    mailboxes: Vec<(Mailbox, Lapses, Lanes<Vec<Slot>>)>,
+    mailboxes: Vec<(Mailbox, Lapses, Dropped, Lanes<Vec<Slot>>)>,
     ids: Ids,
     rescued: Rescued,
     returned: Returned,
@@ -87,7 +87,7 @@ impl Ledger {
                         image.rescued.extend(head.map(|head| (slot.index, head)));
                     }
                 }
-                image.mailboxes.push((mailbox.counters(), mailbox.lapses, slots));
+                image.mailboxes.push((mailbox.counters(), mailbox.lapses, mailbox.dropped, slots));
             }
             Ok(image)
         }
@@ -96,7 +96,7 @@ impl Ledger {
     /// All of it is in memory until its first batch. The caller must check it against the log.
     pub fn from_image(index: Arc<dyn Index>, generation: Generation, image: Image) -> Result<Self, Fault> {
         let mut mailboxes = Vec::new();
-        for (mut mailbox, lapses, mut slots) in image.mailboxes {
+        for (mut mailbox, lapses, dropped, mut slots) in image.mailboxes {
             for lane in LANES {
                 let sequence = &mut mailbox.lanes[lane];
                 let before = sequence.last.checked_sub(slots[lane].len() as u64).ok_or(Fault::Mismatch)?;
@@ -105,7 +105,7 @@ impl Ledger {
                 }
                 sequence.recent = std::mem::take(&mut slots[lane]);
             }
-            mailboxes.push(Mailbox { changed: true, lapses, ..mailbox });
+            mailboxes.push(Mailbox { changed: true, lapses, dropped, ..mailbox });
         }
         let (recent_ids, rescued, returned) = (image.ids, image.rescued, Arc::new(image.returned));
         Ok(Self { recent_ids, rescued, returned, ..Self::new(index, generation, image.header, mailboxes) })

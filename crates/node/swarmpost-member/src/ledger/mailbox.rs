@@ -4,10 +4,10 @@ use std::{collections::VecDeque, ops::Range, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use swarmpost_base::MailboxId;
-use swarmpost_wire::mail::{Item, Tag};
+use swarmpost_wire::mail::{Item, Room, Tag};
 
-use super::Lease;
 use super::heads::HeadCopy;
+use super::{Dropped, Lease};
 use crate::clock::ShardTime;
 use crate::command::Lanes;
 
@@ -27,6 +27,9 @@ pub struct Mailbox {
     /// The numbers just before the heads that expired, and that a later drop has passed. Oldest first, and stored apart.
     #[serde(skip)]
     pub lapses: Lapses,
+    /// Stored apart too, and not in a snapshot, since the log that follows one has all of it.
+    #[serde(skip)]
+    pub dropped: Dropped,
     /// Whether the index's copy of this is out of date.
     #[serde(skip)]
     pub changed: bool,
@@ -41,6 +44,7 @@ impl Mailbox {
             unclaimed: Unclaimed::default(),
             lease: None,
             lapses: Lapses::new(),
+            dropped: Dropped::default(),
             changed: false,
         }
     }
@@ -52,6 +56,7 @@ impl Mailbox {
             lanes: Lanes::from_fn(counters),
             lease: self.lease.clone(),
             lapses: self.lapses.clone(),
+            dropped: self.dropped.clone(),
             ..*self
         }
     }
@@ -70,8 +75,15 @@ impl Mailbox {
         self.lanes.main.bytes
     }
 
+    /// How it stands to its quota. Dropped mail keeps no short message out.
+    pub fn room(&self, quota: u64) -> Room {
+        let with_dropped = Room::of(self.bytes() + self.dropped.excess(quota), quota);
+        Room::of(self.bytes(), quota).max(with_dropped.min(Room::OnlyShort))
+    }
+
     /// Stops counting what it holds against its quota.
     pub fn forgive(&mut self) {
+        self.dropped = Dropped::default();
         let main = &mut self.lanes.main;
         (main.forgiven, main.bytes, self.unclaimed) = (main.last, 0, Unclaimed::default());
     }

@@ -97,19 +97,22 @@ impl Batch {
     }
 }
 
-/// Its lapses follow it, if it has any.
+/// Its lapses follow it, and then what was dropped, if it has any.
 fn encode_mailbox(mailbox: &Mailbox) -> Vec<u8> {
-    if mailbox.lapses.is_empty() {
-        codec::encode(mailbox)
-    } else {
-        codec::encode(&(mailbox, &mailbox.lapses))
+    match (mailbox.lapses.is_empty(), mailbox.dropped.is_empty()) {
+        (true, true) => codec::encode(mailbox),
+        (false, true) => codec::encode(&(mailbox, &mailbox.lapses)),
+        (_, false) => codec::encode(&(mailbox, &mailbox.lapses, &mailbox.dropped)),
     }
 }
 
 fn decode_mailbox(bytes: &[u8]) -> Option<Mailbox> {
     match codec::decode_prefix(bytes).ok()? {
         (mailbox, []) => Some(mailbox),
-        (mailbox, rest) => Some(Mailbox { lapses: codec::decode(rest).ok()?, ..mailbox }),
+        (mailbox, rest) => match codec::decode_prefix(rest).ok()? {
+            (lapses, []) => Some(Mailbox { lapses, ..mailbox }),
+            (lapses, rest) => Some(Mailbox { lapses, dropped: codec::decode(rest).ok()?, ..mailbox }),
+        },
     }
 }
 
@@ -166,7 +169,7 @@ impl Ledger {
         if tally(&ledger.mailboxes) != ledger.header.tally {
             return Err(Fault::Mismatch);
         }
-        ledger.mailboxes.rest(ledger.header.calendar.time());
+        ledger.mailboxes.rest(ledger.header.calendar.time(), ledger.quota());
         ledger.saved = Some(Saved(ledger.applied()));
         Ok(ledger)
     }
@@ -213,7 +216,7 @@ impl Ledger {
                 mailbox.lanes[lane].keep_heads(unsaved);
             }
         }
-        self.mailboxes.rest(self.header.calendar.time());
+        self.mailboxes.rest(self.header.calendar.time(), self.quota());
         self.saving_ids = Arc::default();
         self.rescued.clear();
         self.saved = Some(saved);

@@ -75,8 +75,8 @@ impl Table {
     }
 
     /// Puts to rest the empty mailboxes that the index has as they are.
-    pub fn rest(&mut self, time: ShardTime) {
-        let spent = self.awake().filter_map(|(place, mailbox)| Resting::of(place, mailbox, time));
+    pub fn rest(&mut self, time: ShardTime, quota: u64) {
+        let spent = self.awake().filter_map(|(place, mailbox)| Resting::of(place, mailbox, time, quota));
         let spent = Vec::from_iter(spent);
         if spent.is_empty() {
             return;
@@ -126,8 +126,8 @@ impl IndexMut<u32> for Table {
 
 impl Resting {
     /// `None` if the mailbox has more to remember.
-    fn of(place: u32, mailbox: &Mailbox, time: ShardTime) -> Option<Self> {
-        let Mailbox { id, lanes, last_claimed_part, unclaimed, lease, lapses, changed } = mailbox;
+    fn of(place: u32, mailbox: &Mailbox, time: ShardTime, quota: u64) -> Option<Self> {
+        let Mailbox { id, lanes, last_claimed_part, unclaimed, lease, lapses, dropped, changed } = mailbox;
         let is_spent = |lane: &Sequence| {
             lane.gone == lane.last
                 && lane.recent.is_empty()
@@ -137,6 +137,7 @@ impl Resting {
         let is_idle = !changed
             && lease.is_none()
             && lapses.is_empty()
+            && dropped.is_slight(quota)
             && unclaimed.bytes_at(time) == 0
             && *last_claimed_part <= lanes.bulk.gone
             && LANES.into_iter().all(|lane| is_spent(&lanes[lane]));

@@ -2,10 +2,10 @@
 
 use swarmpost_base::NodeId;
 use swarmpost_base::limits::{MESSAGE_BYTES_MAX, PART_BYTES_MAX};
-use swarmpost_wire::mail::{Item, ItemKind, Op, Refusal, Reply};
+use swarmpost_wire::mail::{Item, ItemKind, NotSaved, Op, Refusal, Reply, Room};
 
-use crate::fleet::{DAY, Fleet, SECOND};
-use crate::worker::{Mail, Owner, head, part, refused_after, saved, sized, text};
+use crate::fleet::{DAY, Fleet, SECOND, nodes};
+use crate::worker::{Mail, Owner, head, part, refused_after, saved, sized, text, texts};
 
 const LEADER: NodeId = NodeId(1);
 
@@ -28,6 +28,49 @@ fn of_two_files_that_together_pass_the_quota_one_is_saved_and_the_other_after_a_
     assert_eq!(fleet.drop(LEADER, &ada, 2), Reply::Dropped);
     assert_eq!(fleet.send(LEADER, &ada, file(2)), saved(7));
     assert_eq!(fleet.has_parts(LEADER, &ada, 2, 6), [true; 6]);
+}
+
+#[test]
+fn dropped_files_fill_twice_the_quota_until_they_expire_and_keep_no_text_out() {
+    let (mut fleet, ada) = (Fleet::new(10), Owner::new(1));
+    fleet.change(|_, roster| roster.policy.mailbox_bytes_max = 10 * 4096);
+    let refused = |fleet: &mut Fleet, member| match fleet.send(member, &ada, file(9)) {
+        Reply::Sent { rest, .. } => rest == Some(NotSaved::Refused(Refusal::MailboxFull)),
+        _ => false,
+    };
+    // This expires first, so that a newcomer starts from a snapshot that already counts the files as gone.
+    fleet.store(LEADER, &ada, &[text(100)]);
+    fleet.age(DAY * 10);
+    for number in 1..=3 {
+        fleet.store(LEADER, &ada, &file(number));
+        assert_eq!(fleet.drop(LEADER, &ada, u64::from(number) + 1), Reply::Dropped);
+    }
+    assert!(refused(&mut fleet, LEADER));
+    assert_eq!(fleet.send(LEADER, &ada, vec![text(4)]), saved(1));
+    fleet.age(DAY * 6);
+    // A newcomer learns of them from the log alone.
+    let newcomers = nodes([6, 7, 8, 9, 10]);
+    fleet.move_to(&newcomers);
+    assert!(refused(&mut fleet, newcomers[0]), "after a move");
+    // One more text leaves the mailbox to the checkpoint, and many leave it to a batch of the index.
+    for others in [200..=205, 300..=340] {
+        fleet.store(newcomers[0], &ada, &[text(others.start() + 50)]);
+        fleet.store(newcomers[0], &Owner::new(2), &texts(others));
+        fleet.run_for(10 * SECOND);
+        for member in newcomers {
+            fleet.kill(member);
+            fleet.start(member);
+        }
+        fleet.run_for(10 * SECOND);
+        assert!(refused(&mut fleet, newcomers[0]), "after a restart");
+    }
+    assert_eq!(fleet.pages(newcomers[0], &ada, ada.fetch()).unwrap()[0].room, Room::Enough);
+    fleet.change(|_, roster| roster.policy.mailbox_bytes_max = 8 * 4096);
+    fleet.run_for(SECOND);
+    assert_eq!(fleet.pages(newcomers[0], &ada, ada.fetch()).unwrap()[0].room, Room::OnlyShort);
+    assert_eq!(fleet.send(newcomers[0], &ada, vec![text(5)]), saved(1));
+    fleet.age(DAY * 9);
+    assert_eq!(fleet.send(newcomers[0], &ada, file(9)), saved(7));
 }
 
 #[test]
