@@ -24,6 +24,11 @@ const DROP_AFTER: Duration = Duration::from_millis(3500);
 const TIMINGS_PER_CHECK: u32 = 4;
 /// Anything longer is taken for a queue, even if the peer has never been quicker.
 const ROUND_TRIP_MAX: Duration = Duration::from_millis(300);
+/// A middle whose pongs are this much later than another's is passed over. Less would not be worth an uneven load.
+const SLOWER_BY: Duration = Duration::from_millis(300);
+/// A middle that may be slow is timed this often, and a timing counts for a few such gaps.
+const TIMING_GAP: Duration = Duration::from_secs(1);
+const TIMING_LIFE: Duration = Duration::from_secs(4);
 
 #[derive(Default)]
 pub struct Peers {
@@ -55,6 +60,10 @@ struct Peer {
     pinged_at: Option<Moment>,
     pace: Pace,
     round_trip: Option<Duration>,
+    /// When it was last pinged to be timed.
+    timed_at: Option<Moment>,
+    /// When its last pong came, and how late.
+    delay: (Moment, Duration),
 }
 
 impl Peer {
@@ -144,6 +153,28 @@ impl Peers {
         place
     }
 
+    /// Pings a middle that may be slow. A late reply cannot show that, since it may be the member's fault.
+    pub fn time(&mut self, cx: &mut Context<'_>, middle: NodeId) {
+        let (peer, now) = (self.all.entry(middle).or_default(), cx.now.moment);
+        if peer.timed_at.is_none_or(|at| now >= at + TIMING_GAP) {
+            peer.timed_at = Some(now);
+            peer.pace.note_ping(now);
+            cx.send(middle, PeerFrame::Ping);
+        }
+    }
+
+    /// Whether `middle` is much slower than `other`. Both are timed while it is late, since this guard may be the cause.
+    pub fn is_slower(&mut self, cx: &mut Context<'_>, middle: NodeId, other: NodeId) -> bool {
+        let [late, others] = [middle, other].map(|node| {
+            let timing = self.all.get(&node).map(|peer| peer.delay);
+            timing.filter(|&(at, _)| cx.now.moment < at + TIMING_LIFE).unwrap_or_default().1
+        });
+        if late > SLOWER_BY {
+            [middle, other].into_iter().for_each(|node| self.time(cx, node));
+        }
+        late > others + SLOWER_BY
+    }
+
     pub fn note_reply(&mut self, middle: NodeId, place: u64) {
         self.all.entry(middle).or_default().pace.note_reply(place);
     }
@@ -180,7 +211,8 @@ impl Peers {
         (peer.avoided, peer.quiet_since, peer.owing_since, peer.pinged_at) = (false, now, None, None);
         if pong && let Some(took) = peer.pace.note_pong(now) {
             let least = peer.round_trip.unwrap_or(Duration::MAX).min(ROUND_TRIP_MAX);
-            self.delays.note(node, now, took.saturating_sub(least));
+            peer.delay = (now, took.saturating_sub(least));
+            self.delays.note(node, now, peer.delay.1);
             peer.round_trip = Some(peer.round_trip.unwrap_or(AVOID_AFTER).min(took));
         }
     }

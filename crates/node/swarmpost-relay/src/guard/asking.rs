@@ -92,6 +92,12 @@ impl Guard {
         let is_crowded = self.is_crowded();
         let Some(Stream::Asking(asking)) = self.streams.get_mut(&key) else { return };
         let (now, rank) = (cx.now.moment, asking.rank);
+        if let [.., spare, first] = &mut asking.untried[..]
+            && is_usable(cx, peers, self.reach, spare.1.middle)
+            && peers.is_slower(cx, first.1.middle, spare.1.middle)
+        {
+            std::mem::swap(spare, first);
+        }
         let usable = |(_, route): &(u8, Route)| is_usable(cx, peers, self.reach, route.middle);
         while asking.untried.pop_if(|route| !usable(route)).is_some() {}
         let is_free =
@@ -176,6 +182,7 @@ impl Guard {
                 end => self.set_timer(key, end),
             };
         }
+        asking.legs.iter().for_each(|&(middle, _)| peers.time(cx, middle));
         let has_room = asking.untried.iter().any(|(_, route)| peers.has_room(route.middle, now));
         if self.spare_debt >= SPARE_DEBT_MAX || !has_room {
             asking.untried.clear();

@@ -151,6 +151,7 @@ impl Ledger {
             }
             Target::Everything => (0..fleet.nodes.len()).map(alone).collect(),
             Target::Directory => fleet.with_role(NodeRole::Directory).map(alone).collect(),
+            Target::Middles => self.relays_with(network, Duty::Middle).into_iter().map(alone).collect(),
             Target::Guards | Target::SendGuards => {
                 first = self.planned(network, view.guards);
                 self.relays_with(network, if target == Target::Guards { Duty::Read } else { Duty::Send })

@@ -73,6 +73,7 @@ pub enum Target {
     SameSwarm,
     Guards,
     SendGuards,
+    Middles,
     Directory,
     AnySite,
     Everything,
