@@ -100,6 +100,10 @@ impl Door {
         lock(&self.0.queue).as_ref().is_some_and(Queue::is_busy)
     }
 
+    pub(crate) fn has_line(&self) -> bool {
+        lock(&self.0.queue).as_ref().is_some_and(|queue| queue.waiting() > 0)
+    }
+
     /// Whether a connection that began with `id` has had its whole turn by the time of its handshake.
     pub(crate) fn knows(&self, id: &[u8]) -> bool {
         Caller::of(id, self.0.guard).is_some()

@@ -19,7 +19,7 @@ use crate::workers::{Detour, start_guard_with};
 use crate::{key, next};
 
 /// Has the guard lag so badly that it gives about five turns a second, and puts so many in its line.
-fn crowd(door: Door, waiting: u64) {
+pub fn crowd(door: Door, waiting: u64) {
     door.keep_line();
     let mut turns = Vec::new();
     while door.line().unwrap().0 < waiting {

@@ -3,6 +3,7 @@
 mod appointments;
 mod arrears;
 mod bad_link;
+mod beats;
 mod controller;
 mod copies;
 mod guard;

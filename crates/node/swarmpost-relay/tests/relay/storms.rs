@@ -110,3 +110,43 @@ fn a_loss_in_a_slow_crowd_costs_under_three_more_waits_and_the_crowd_does_not_re
         assert!(p99_ms < 4 * median_ms && load < 1.15, "{figures:?}");
     }
 }
+
+/// Asks ten times a second for 4 s, with routes by middles 7 and 8. Returns the share of the later half that went by 7 first.
+fn share_of_first_route(
+    bench: &mut Bench,
+    streams: &mut std::ops::RangeFrom<u64>,
+    trips_ms: [u64; 2],
+) -> f64 {
+    let (mut agenda, mut firsts) = (BTreeMap::<u64, Vec<(u32, PeerFrame)>>::new(), Vec::new());
+    for now_ms in (0..6000).step_by(10) {
+        let mut sent = bench.wait(10).sent;
+        for (middle, frame) in agenda.remove(&now_ms).unwrap_or_default() {
+            sent.extend(bench.event(Event::Peer(NodeId(middle), frame)).sent);
+        }
+        if now_ms < 4000 && now_ms % 100 == 0 {
+            let asked = bench.ask(streams.next().unwrap(), &[7, 8]);
+            firsts.extend((now_ms >= 2000).then(|| asked.opened()[0].0));
+            sent.extend(asked.sent);
+        }
+        for (middle, frame) in sent.into_iter().filter(|(middle, _)| *middle < 9) {
+            let reply = Back::Reply { sealed: vec![0; 128].into(), last: true };
+            let answer = match frame {
+                PeerFrame::Ping => PeerFrame::Pong,
+                PeerFrame::Forward(circuit, Forward::Open { .. }) => PeerFrame::Back(circuit, reply),
+                _ => continue,
+            };
+            agenda.entry(now_ms + trips_ms[middle as usize - 7]).or_default().push((middle, answer));
+        }
+    }
+    firsts.iter().filter(|&&middle| middle == 7).count() as f64 / firsts.len() as f64
+}
+
+#[test]
+fn a_slow_middle_is_passed_over_while_it_is_slower_than_the_spare() {
+    let (mut bench, mut streams) = (Bench::new(), 0..);
+    let trips_ms = [[50, 50], [950, 50], [50, 50], [950, 950]];
+    assert_eq!(
+        trips_ms.map(|trips| share_of_first_route(&mut bench, &mut streams, trips)),
+        [1.0, 0.0, 1.0, 1.0]
+    );
+}

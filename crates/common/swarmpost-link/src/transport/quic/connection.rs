@@ -68,6 +68,10 @@ pub struct QuicMux {
     data_sent_at: Option<Instant>,
     /// Until a new address has answered, each acknowledgment is a full packet and draws another. So they are gathered.
     gathers_until: Option<Instant>,
+    /// The link has no pass before this.
+    next_beat: Option<Instant>,
+    /// Whether the last pass left its packets for the next.
+    was_put_off: bool,
     /// `None` while no onion is open.
     pulse_at: Option<Instant>,
     /// Whether a browser has sent data since anything last went that it can see.
@@ -105,6 +109,8 @@ impl QuicMux {
             last_of_handshake: None,
             data_sent_at: None,
             gathers_until: None,
+            next_beat: None,
+            was_put_off: false,
             blocked: None,
             timer: Timer::new(),
             pulse_at: None,
@@ -384,6 +390,10 @@ impl Mux for QuicMux {
         may_read: bool,
     ) -> io::Result<()> {
         let now = now();
+        if self.next_beat > Some(now) {
+            self.timer.wake_at(cx, [self.next_beat]);
+            return Ok(());
+        }
         self.take_in(cx, now, events)?;
         if may_read {
             while let Some(datagram) = self.connection.datagrams().recv() {
@@ -421,12 +431,27 @@ impl Mux for QuicMux {
         }
         self.ping_if_due(now);
         self.tell_of_strain();
+        let beat = self.flight.state().begin_pass(rtt);
+        // A probe's answer comes in the next call, and takes all else along.
+        if !beat.is_zero() && may_read && events.iter().any(|event| matches!(event, MuxEvent::Probe)) {
+            return Ok(());
+        }
+        // A request's receipt comes in a moment too, and can share the acknowledgment's packet.
+        let is_asked = events.iter().any(|event| matches!(event, MuxEvent::Data(..)));
+        if !beat.is_zero() && is_asked && outbox.bytes() == 0 && !self.was_put_off {
+            (self.next_beat, self.was_put_off) = (Some(now + beat / 2), true);
+            self.timer.wake_at(cx, [self.next_beat]);
+            return Ok(());
+        }
+        self.was_put_off = false;
+        self.next_beat = (!beat.is_zero()).then(|| now + beat);
         let next = OUTGOING.with_borrow_mut(|bytes| self.send(cx, now, outbox, events, bytes))?;
         let pulse_at = self.pulse(cx, now);
         let ping_at = self.ping_at(now);
         let ask_at = self.flight.state().ask_at(rtt);
         let copy_at = self.copier.next_at().filter(|at| *at > now);
-        self.timer.wake_at(cx, [next, pulse_at, copy_at, ask_at, ping_at, self.connection.poll_timeout()]);
+        let times = [next, pulse_at, copy_at, ask_at, ping_at, self.connection.poll_timeout()];
+        self.timer.wake_at(cx, times.map(|at| at.and(at.max(self.next_beat))));
         // What arrived before the connection ended can still be read.
         match self.failure.take_if(|_| !self.streams.has_unread()) {
             Some(ConnectionError::ApplicationClosed(close)) if close.error_code == STALLED => {

@@ -7,13 +7,13 @@
 //! acknowledgment or a loss coming to open it.
 
 use std::any::Any;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use quinn_proto::RttEstimator;
 use quinn_proto::congestion::{Controller, ControllerFactory};
 
+use super::beat::Pressure;
 use super::controller::RateController;
 use super::now;
 use super::round_trip::RoundTrip;
@@ -25,6 +25,8 @@ use crate::lock;
 /// What may leave in one burst, after a pause: this many packets, or more on a link too fast for a timer to keep up with.
 const BURST_PACKETS: f64 = 2.0;
 const BURST_TIME: Duration = Duration::from_millis(4);
+/// On a beat, a burst is what the pace allows in so many. The pace follows the link's rate, so a thin link gets single packets.
+const BURST_BEATS: u32 = 3;
 /// A system call costs several times what a packet does, so bulk leaves in steps. One is at most this part of the window,
 /// and takes at most this long at the pace, so a thin link still gets single packets.
 const STEPS_A_WINDOW: u64 = 8;
@@ -47,7 +49,9 @@ pub struct State {
     pub round_trip: RoundTrip,
     /// quinn knows a packet by the date that this gives it.
     pub slack: Slack,
-    pub is_in_crowd: Arc<AtomicBool>,
+    pub pressure: Pressure,
+    /// The gap until the link's next pass, if it is served on a beat.
+    pub beat: Duration,
     bytes: u64,
     /// Whether quinn may hold lost data, which goes before any new.
     pub owes_resends: bool,
@@ -77,13 +81,20 @@ impl State {
             stall: Stall::default(),
             round_trip: RoundTrip::default(),
             slack: Slack::default(),
-            is_in_crowd: Arc::default(),
+            pressure: Pressure::default(),
+            beat: Duration::ZERO,
             bytes: 0,
             owes_resends: false,
             acknowledged_through: None,
             asked: (0, now),
             paced_until: now,
         }
+    }
+
+    /// Returns the beat, which holds until the next pass.
+    pub fn begin_pass(&mut self, rtt: Duration) -> Duration {
+        self.beat = self.pressure.beat(rtt);
+        self.beat
     }
 
     /// Room in the window, if it is widened by `extra_packets`. Without those, less than a step counts as none.
@@ -95,9 +106,13 @@ impl State {
     }
 
     fn step_packets(&self) -> u64 {
+        // A beat gathers them already.
+        if !self.beat.is_zero() {
+            return 1;
+        }
         let bytes = (self.controller.pace().unwrap_or(0.0) * STEP_TIME.as_secs_f64()) as u64;
         let bytes = bytes.min(self.controller.window_bytes() / STEPS_A_WINDOW);
-        let steps = if self.controller.has_more && self.is_in_crowd.load(Relaxed) { CROWD_STEPS } else { 1 };
+        let steps = if self.controller.has_more && self.pressure.is_crowd() { CROWD_STEPS } else { 1 };
         (steps * bytes / self.controller.packet_bytes).clamp(1, STEP_PACKETS_MAX)
     }
 
@@ -125,7 +140,9 @@ impl State {
     pub fn paced_packets(&self, now: Instant) -> Result<u64, Instant> {
         let Some(packet_time) = self.time_for(self.controller.packet_bytes) else { return Ok(u64::MAX) };
         let step = self.step_packets();
-        let burst = packet_time * (step as u32 - 1) + packet_time.mul_f64(BURST_PACKETS).max(BURST_TIME);
+        let burst = packet_time * (step as u32 - 1)
+            + packet_time.mul_f64(BURST_PACKETS).max(BURST_TIME)
+            + self.beat * BURST_BEATS;
         let spare = burst.saturating_sub(self.paced_until.saturating_duration_since(now));
         match spare.div_duration_f64(packet_time) as u64 {
             packets if packets < step => Err(self.paced_until + packet_time * step as u32 - burst),
@@ -157,8 +174,8 @@ impl State {
 impl ControllerFactory for Flight {
     fn build(self: Arc<Self>, now: Instant, packet_bytes: u16) -> Box<dyn Controller> {
         let mut state = self.state();
-        let (slack, is_in_crowd) = (state.slack.clone(), state.is_in_crowd.clone());
-        *state = State { slack, is_in_crowd, ..State::new(now, packet_bytes) };
+        let (slack, pressure) = (state.slack.clone(), state.pressure.clone());
+        *state = State { slack, pressure, ..State::new(now, packet_bytes) };
         self.clone_box()
     }
 }
@@ -238,7 +255,7 @@ mod tests {
             state.controller.start_at(Some(rate), Duration::from_millis(200));
             state.controller.has_more = has_more;
             [false, true].map(|is_in_crowd| {
-                state.is_in_crowd.store(is_in_crowd, Relaxed);
+                state.pressure.set_crowd(is_in_crowd);
                 assert!(state.free_packets(0) > 0);
                 state.step_packets()
             })

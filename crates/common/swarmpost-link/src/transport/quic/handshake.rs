@@ -22,12 +22,14 @@ use super::port::{self, Source};
 use super::settings::FIRST_PACKET_BYTES;
 use super::{Timer, now, web_transport};
 use crate::door::waiting::Crowded;
-use crate::door::words::{Name, Word};
+use crate::door::words::{Caller, Word};
 use crate::gauge::Gauge;
 use crate::lock;
 
 /// Longer than a handshake on a good cellular link.
 const REPEAT_AFTER: Duration = Duration::from_millis(250);
+/// The same at a guard that has a line. It answers late, and is short of the time that a repeat takes.
+const CALLED_REPEAT_AFTER: Duration = Duration::from_millis(600);
 /// The two packets of one repeat come within this long, even on the slowest link.
 const REPEAT_SPAN: Duration = Duration::from_millis(800);
 /// A repeat that comes sooner after the guard's answer may be a copy, and no sign of a loss.
@@ -51,12 +53,14 @@ impl Handshake<'_> {
     /// Returns what it showed of the link. The worker's last packet has yet to leave, so that its hello can share it.
     pub async fn run_as_worker(
         self,
-        name: Option<Name>,
+        caller: Option<Caller>,
         repeats: bool,
         gauge: &Mutex<Gauge>,
     ) -> io::Result<Rates> {
         let Self { connection, socket, source, timer } = self;
         let (mut first_rates, mut flight) = (FirstRates::default(), Vec::new());
+        let repeat_after =
+            if caller.is_some_and(|it| it.is_called) { CALLED_REPEAT_AFTER } else { REPEAT_AFTER };
         // How many repeats there have been, and when packets last left.
         let (mut asked, mut has_begun, mut is_timed) = ((0, now()), false, false);
         poll_fn(|cx| {
@@ -67,7 +71,9 @@ impl Handshake<'_> {
                     take_packets(connection);
                 }
             })?;
-            if let Some((_, Word::Prove(cookie))) = word.filter(|(to, _)| Some(*to) == name) {
+            if let Some((_, Word::Prove(cookie))) =
+                word.filter(|(to, _)| caller.is_some_and(|it| it.name == *to))
+            {
                 return Poll::Ready(Err(io::Error::other(Crowded(cookie))));
             }
             if connection.stats().frame_rx.acks > 0 && !std::mem::replace(&mut is_timed, true) {
@@ -82,7 +88,7 @@ impl Handshake<'_> {
             }
             // A guard that has answered is there, and is asked again without waiting ever longer.
             let due = match asked {
-                (0, at) if repeats => Some(at + REPEAT_AFTER),
+                (0, at) if repeats => Some(at + repeat_after),
                 (..REPEATS_MAX, at) if connection.stats().frame_rx.acks > 0 => {
                     Some(at + (2 * connection.rtt()).max(REPEAT_SPAN))
                 }
@@ -148,12 +154,12 @@ impl Handshake<'_> {
                 packets.extend_from_slice(&flight);
                 repeated_at = Some(now());
             }
-            for packet in packets {
-                if sent + packet.len() as u64 <= AMPLIFICATION_MAX * received {
-                    sent += packet.len() as u64;
-                    port::send_beside(socket, connection, &packet);
-                }
-            }
+            packets.retain(|packet| {
+                let fits = sent + packet.len() as u64 <= AMPLIFICATION_MAX * received;
+                sent += if fits { packet.len() as u64 } else { 0 };
+                fits
+            });
+            port::send_all_beside(socket, connection, &packets);
             timer.wake_at(cx, [connection.poll_timeout()]);
             Poll::Pending
         })

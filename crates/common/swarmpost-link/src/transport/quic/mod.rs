@@ -3,6 +3,7 @@
 //! A link's own task drives quinn's state machine, and decides when each packet leaves. Data waits in the outbox, where
 //! anything more urgent can overtake it, until the moment at which it can be sent.
 
+mod beat;
 mod ceiling;
 mod connection;
 mod controller;
@@ -70,7 +71,7 @@ pub(crate) async fn connect(
         .map_err(io::Error::other)?;
     let mut mux =
         QuicMux::new(connection, socket, Source::Own(Box::new(endpoint), handle, Default::default()), flight);
-    let rates = mux.handshake().run_as_worker(caller.map(|it| it.name), twice, gauge).await?;
+    let rates = mux.handshake().run_as_worker(caller, twice, gauge).await?;
     let data = mux.handshake().connection.crypto_session().handshake_data();
     let name = data.and_then(|data| data.downcast::<HandshakeData>().ok()?.protocol);
     let is_all_clear = crate::tls::is_all_clear(name.as_deref());

@@ -177,6 +177,17 @@ pub(super) fn send_beside(socket: &dyn AsyncUdpSocket, connection: &Connection, 
     .ok();
 }
 
+/// The same for several, in one call to the kernel for each run of equal ones.
+pub(super) fn send_all_beside(socket: &dyn AsyncUdpSocket, connection: &Connection, packets: &[Vec<u8>]) {
+    let (destination, src_ip) = (connection.remote_address(), connection.local_ip());
+    let runs = packets.chunk_by(|one, next| one.len() == next.len());
+    for run in runs.flat_map(|run| run.chunks(socket.max_transmit_segments())) {
+        let (bytes, segment_size) = (run.concat(), (run.len() > 1).then_some(run[0].len()));
+        send(socket, &Transmit { destination, ecn: None, size: bytes.len(), segment_size, src_ip }, &bytes)
+            .ok();
+    }
+}
+
 /// No packet is marked for ECN: a mark promises to slow down as for a loss, and the controller slows for neither.
 pub(super) fn send(socket: &dyn AsyncUdpSocket, transmit: &Transmit, bytes: &[u8]) -> io::Result<()> {
     let Transmit { destination, size, segment_size, src_ip, .. } = *transmit;

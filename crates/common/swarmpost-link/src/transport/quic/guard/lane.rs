@@ -46,7 +46,7 @@ pub struct Lane {
     /// Those that wait for their turn first.
     in_line: VecDeque<(Instant, Incoming, Turn)>,
     door: Door,
-    /// When it is next to tell the door of its lag. The timer is made on the lane's own thread.
+    /// When it is next to look at its lag. The timer is made on the lane's own thread.
     look: Option<(Instant, Timer)>,
     gauges: Arc<Gauges>,
     chains: Chains,
@@ -155,6 +155,7 @@ impl Lane {
     fn take_in(&mut self, cx: &mut Context<'_>) -> bool {
         let shared = self.switch.clone();
         let (mut switch, now) = (lock(&shared), now());
+        let mut is_pressed = false;
         while let Poll::Ready(count) = self.packets.poll_recv_many(cx, &mut self.arrived, PACKETS_QUEUED_MAX)
         {
             if count == 0 {
@@ -163,7 +164,7 @@ impl Lane {
             if count >= BACKLOG_PACKETS {
                 self.chains.note_backlog();
             }
-            self.crowding.note(now, count, switch.endpoint.open_connections());
+            is_pressed |= self.crowding.note(now, count, switch.endpoint.open_connections());
             let mut arrived = std::mem::take(&mut self.arrived);
             for (meta, packet) in arrived.drain(..) {
                 match port::route(&mut switch.endpoint, &*self.socket, &meta, packet) {
@@ -182,7 +183,7 @@ impl Lane {
         {
             self.waiting.push_back((now, next));
         }
-        self.report_lag(cx, now);
+        self.look_at_lag(cx, now, is_pressed);
         while let Some((_, stale)) = self.waiting.pop_front_if(|(came, _)| now - *came > HANDSHAKE_WAIT_MAX) {
             switch.endpoint.ignore(stale);
         }
@@ -204,12 +205,13 @@ impl Lane {
         }
     }
 
-    /// While the door is busy, tells it how late this thread's timers and handshakes are.
-    fn report_lag(&mut self, cx: &mut Context<'_>, now: Instant) {
+    /// While the door is busy or the lane `is_pressed`, measures how late this thread's timers and handshakes are.
+    fn look_at_lag(&mut self, cx: &mut Context<'_>, now: Instant, is_pressed: bool) {
         if let Some((due, _)) = self.look.take_if(|(due, _)| *due <= now) {
             self.door.note_lag(now - self.waiting.front().map_or(due, |&(came, _)| due.min(came)));
+            self.crowding.note_look(now, now - due, self.door.has_line());
         }
-        if self.look.is_none() && self.door.is_busy() {
+        if self.look.is_none() && (is_pressed || self.door.is_busy() || self.crowding.is_behind()) {
             let (due, timer) = self.look.insert((now + LOOK_GAP, Timer::new()));
             timer.wake_at(cx, [Some(*due)]);
         }
@@ -230,7 +232,7 @@ impl Lane {
 
     fn answer(&self, incoming: Incoming) -> Option<QuicMux> {
         let (flight, mut server, mut packet) = (Flight::new(), self.server.clone(), Vec::new());
-        flight.state().is_in_crowd = self.crowding.is_crowd.clone();
+        flight.state().pressure = self.crowding.pressure.clone();
         server.transport_config(Arc::new(settings::transport(&flight, End::Guard)));
         let mut switch = lock(&self.switch);
         match switch.endpoint.accept(incoming, now(), &mut packet, Some(Arc::new(server))) {

@@ -7,6 +7,7 @@ mod lane;
 mod steering;
 mod switch;
 
+use std::collections::HashSet;
 use std::future::poll_fn;
 use std::io;
 use std::sync::Arc;
@@ -31,8 +32,9 @@ pub(super) use switch::Switch;
 /// A lane is filled before the next is used, since packets that come together cost less. This many links are about a
 /// tenth of a second of work for a post to them all.
 const FILL_LINKS: usize = 512;
-/// A lane with this many handshakes waiting is a few milliseconds behind, and counts as full.
-const FILL_HANDSHAKES: usize = 16;
+/// A lane with this many handshakes waiting counts as full. The door lets in fewer at once, unless the guard is fast enough
+/// to gain by a thread. One that is short of CPU only loses by it.
+const FILL_HANDSHAKES: usize = 128;
 /// No worker sends a longer one.
 const PACKET_BYTES_MAX: usize = 1500;
 
@@ -44,6 +46,8 @@ pub struct Port {
     random: Random,
     steering: Steering,
     newcomers: Newcomers,
+    /// The newcomers that the door has turned away in this pass. A first flight is two packets, and needs one answer.
+    turned_away: HashSet<u64>,
     /// The lanes that have been opened.
     inlets: Vec<Inlet>,
     chains: Chains,
@@ -75,6 +79,7 @@ impl Port {
             random,
             steering,
             newcomers: Newcomers::default(),
+            turned_away: HashSet::new(),
             inlets: Vec::new(),
             chains: Chains::default(),
             arrears: Arrears::default(),
@@ -114,6 +119,7 @@ impl Port {
                 self.deal_one(meta, packet, &mut run)
             })?;
             self.arrears.note_pass(is_emptied);
+            self.turned_away.clear();
             Poll::Pending
         })
         .await
@@ -134,7 +140,12 @@ impl Port {
             Some(Addressee::Newcomer(name, id)) => match self.newcomers.lane_of(name) {
                 Some(lane) => lane,
                 // QUIC begins nothing on a shorter one.
-                None if packet.len() < FIRST_PACKET_BYTES.into() || !self.door.admits(meta, id) => return,
+                None if packet.len() < FIRST_PACKET_BYTES.into() => return,
+                None if self.turned_away.contains(&name) => return,
+                None if !self.door.admits(meta, id) => {
+                    self.turned_away.insert(name);
+                    return;
+                }
                 None => {
                     let lane = self.choose_lane(run);
                     self.inlets[lane].expect_newcomer();
