@@ -4,6 +4,8 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 
 ## Open
 
+- [N4341: after every node has stalled, a request can wait 15 s](N4341-one-request-waits-long-after-a-stall.md)
+- [N4342: with no CPU to spare during a move, a follower had a text after 8 s](N4342-starved-member-pushes-late.md)
 - [N4340: Firefox without UDP takes 8 s to leave a dead guard](N4340-firefox-without-udp-leaves-a-dead-guard-late.md)
 - [A read guard can mark a mailbox's reader, and one node can guess from timing](K34-marking-and-timing.md)
 - [Retired directory keys can deceive a worker who missed the hand-over](K38-retired-directory-keys.md)

@@ -11,3 +11,5 @@
 - [Guards on several cores](guard-lanes.md)
 - [Appointments at a crowded read guard](appointments.md)
 - [A follower on TCP or in a browser passes a crowd](returning-by-tcp.md)
+- [Beats: fuller packets at a guard that is behind](beats.md)
+- [Failures at a storm's peak](failures-at-the-peak.md)

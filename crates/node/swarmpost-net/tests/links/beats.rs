@@ -86,7 +86,7 @@ async fn download(spec: LinkSpec, bytes: u32, has_line: bool) -> [f64; 2] {
 }
 
 #[tokio::test(start_paused = true)]
-async fn beats_halve_a_fast_links_bursts_and_slow_no_link_much() {
+async fn beats_gather_a_fast_links_packets_and_slow_no_link_much() {
     let short_queue = |spec| LinkSpec { queue: Some(Span::fixed(0.1)), ..spec };
     for (name, spec, bytes, bursts_max) in [
         ("mobile", MOBILE, 75_000, 0.5),

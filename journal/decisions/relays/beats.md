@@ -1,0 +1,71 @@
+# Beats: fuller packets at a guard that is behind
+
+## The problem
+
+With [appointments](appointments.md) the read guards are never idle in a storm, so the wait is the crowd times what a waker costs them. That was 2.9 ms, and 43% of it in the kernel.
+
+The profile is flat: kernel 34 to 42%, quinn 11%, the handshake's cryptography and rustls 10%, tokio 7 to 9%, our link code 6%, allocation 4%, copying 3%, AES 2.5% and the relay's logic 2%. No function of ours has over 2%.
+So the cost follows the number of times that a link is served, and a capture of every datagram showed how often that is.
+
+| for one waker with 58 kB, on `mobile` | measured | floor |
+|---|---|---|
+| calls to send: words of the door, and answers to knocks | 8.5 | 3 |
+| the handshake | 3.3 | 1 |
+| under 300 bytes: acknowledgments, receipts, answers to probes | 9.6 | 1 |
+| data | 26, of one to three packets each | 3, one for each round trip of a growing window |
+| datagrams received | 43 | about 14: four of the handshake, four of onions, a word and five acknowledgments |
+| other system calls, in a worse run | 29, a third of them between threads | 2 |
+
+In that run two thirds of all system calls were sends. Reads and writes towards the middles were under a tenth, since a lagging guard already batches those.
+
+**The roofline** is reasoned from that profile. The handshake takes about 0.3 ms, and two passes of AES and the copies 0.15. Eight sends of 15 µs, 60 packets through quinn at 2 µs, and ten onions at 10 µs make 0.35.
+That is 0.8 ms, or about two million cycles. The machines have no counter of cycles.
+
+## What was built
+
+A lane is **behind** while its guard has a line, or while it has 64 links and two timers in a row are 10 ms late. Each link is then served at most three times in its round trip, or every 80 ms if that is sooner.
+A burst may hold three beats of the link's own pace. An earlier trial used fixed bursts of 32 packets, and doubled the p99 on `edge`. Here `edge` still gets single packets, since its pace allows no more.
+
+## Each change
+
+A third of `storm-one-machine`, with 800 wakers and read guards on 0.18 of a core. Four runs at a time shared 32 quiet cores, with three seeds. The lab had only four cores, and called the wakers starved in most runs, so their waits are somewhat its own.
+The variants are [a patch](../../experiments/beats-trials.patch).
+
+| | catch-up, p99 in s | the last link is up, s | failed fetches, % | packets up |
+|---|---|---|---|---|
+| before | 12.6, 10.5, 10.6 | 10.8, 8.8, 8.8 | 1.8, 1.7, 1.9 | 44, 44, 43 |
+| A: one `Prove` for a first flight, one call for the guard's, and a called worker repeats its own after 600 ms, not 250 | 12.0, 10.7, 10.3 | 11.6, 9.1, 8.6 | 1.8, 1.8, 1.7 | 41, 43, 42 |
+| **B: A, and beats** with bursts of 1.5 | 10.1, 9.1, 9.5 | 8.6, 6.9, 7.5 | 2.1, 2.7, 2.0 | 38, 40, 39 |
+| B, and an acknowledgment waits half a beat for the receipt (kept) | 10.2, 8.7, 8.9 | 8.8, 7.0, 6.9 | 2.3, 1.8, 1.5 | 37, 39, 36 |
+| B, and bursts of 4 beats (3 is kept) | 9.2, 9.2, 9.2 | 6.8, 7.5, 7.0 | 1.8, 1.7, 1.7 | 37, 39, 38 |
+| B, and the door aims at a lag of 60 ms, not 150 (80 is kept) | 9.4, 9.6, 8.8 | 7.8, 8.1, 7.6 | 1.7, 1.6, 1.6 | 36, 36, 36 |
+| B, and beats twice as long | 9.6, 9.3, 10.5 | 8.1, 7.4, 8.3 | 2.4, 2.2, 4.4 | 42, 41, 50 |
+| B, and an acknowledgment for 13 packets or 50 ms | 9.3, 10.5, 9.9 | 7.8, 7.7, 7.6 | 1.7, 3.2, 2.4 | 36, 42, 40 |
+| B, and one thread, on a fourth seed | 8.2, 8.5 | 6.1, 6.4 | 1.2, 1.2 | 37, 36 |
+
+A alone cannot be told from noise, though it saves two packets. The first seed's first wave was slow in all four of its runs.
+A guard that is short of CPU only loses by a second thread. The first 48 wakers used to open one, since 16 waiting handshakes counted as a full lane. That is now 128.
+
+## What a beat costs a link
+
+`cargo test -p swarmpost-net beats -- --nocapture` downloads from a guard that has a line but no lack of CPU, on a simulated clock, with 20 seeds. Each figure is a share of the same download without a line.
+
+| | time | bursts |
+|---|---|---|
+| `mobile`: 75 kB; 2 MB; 300 kB behind a queue of 100 ms | 0.99; **1.07**; 1.01 | 0.10; 0.07; 0.07 |
+| `geo`: 75 kB; 500 kB | 1.01; 1.01 | 0.22; 0.33 |
+| `edge`: 75 kB; the same behind a queue of 100 ms | 1.00; 0.99 | 0.90; 0.91 |
+
+A guard that keeps up has no beat, so rehearsals do not change.
+
+## Wrong guesses
+
+- **A socket that is never emptied shows that a guard is behind.** Downloads wait for their acknowledgments, so a saturated guard that has let everybody in still empties its socket. Late timers show it.
+- **Beats would help a swamped send guard.** In `surge guards` they raised its rate on the same links from 2,858 to 3,066 a second. It kept 0.48 of that at three times the load, against 0.55 without them, in one run each.
+- **One loop for all links.** tokio is under a tenth of the profile, and a beat already skips most wakings. Not built.
+- **`sendmmsg`.** The time is in routing and in waking the reader, which it would not save. Not built.
+
+## Left
+
+The door's words and knocks are still a fifth of the sends. A first window of ten packets makes a waker's mail three bursts, and packets under parity leave one at a time.
+At ten times their capacity, send guards do not finish 1,600 handshakes that come at once, and `surge` gives up. They have no line. At three times, they received about twice the bytes that they served, by one capture. Refusals explain a quarter of that, and repeats probably the rest.
