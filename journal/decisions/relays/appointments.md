@@ -86,7 +86,7 @@ AIMD won there because its step suits a guard of that speed. A guard has no sett
 | 6,000 | 1.2; 0.4 | 0.8; 0.7 | 1.2; 0.4 | **14.4**; 0.7 | **45**; 0.2 |
 | 400, and then 100 | 3.0; 1.0 | 0.5; 2.1 | 4.7; 1.7 | **15.9**; 2.8 | 5.0; 1.5 |
 
-The mean ships, with a target of 150 ms, which lies between the two and below where followers begin to probe. It has since been [lowered to 80 ms](beats.md). The integral is close in the model. On a real guard it wound down to 6 a second while the first backlog drained, and took four seconds to find 40 again. The mean remembers that the backlog was work done.
+The mean ships, with a target of 150 ms, which lies between the two and below where followers begin to probe. It has since been [lowered to 100 ms](beats.md). The integral is close in the model. On a real guard it wound down to 6 a second while the first backlog drained, and took four seconds to find 40 again. The mean remembers that the backlog was work done.
 
 ## Wrong guesses
 

@@ -38,7 +38,7 @@ The variants are [a patch](../../experiments/beats-trials.patch).
 | **B: A, and beats** with bursts of 1.5 | 10.1, 9.1, 9.5 | 8.6, 6.9, 7.5 | 2.1, 2.7, 2.0 | 38, 40, 39 |
 | B, and an acknowledgment waits half a beat for the receipt (kept) | 10.2, 8.7, 8.9 | 8.8, 7.0, 6.9 | 2.3, 1.8, 1.5 | 37, 39, 36 |
 | B, and bursts of 4 beats (3 is kept) | 9.2, 9.2, 9.2 | 6.8, 7.5, 7.0 | 1.8, 1.7, 1.7 | 37, 39, 38 |
-| B, and the door aims at a lag of 60 ms, not 150 (80 is kept) | 9.4, 9.6, 8.8 | 7.8, 8.1, 7.6 | 1.7, 1.6, 1.6 | 36, 36, 36 |
+| B, and the door aims at a lag of 60 ms, not 150 (100 is kept, since 80 wastes too much in the door's model) | 9.4, 9.6, 8.8 | 7.8, 8.1, 7.6 | 1.7, 1.6, 1.6 | 36, 36, 36 |
 | B, and beats twice as long | 9.6, 9.3, 10.5 | 8.1, 7.4, 8.3 | 2.4, 2.2, 4.4 | 42, 41, 50 |
 | B, and an acknowledgment for 13 packets or 50 ms | 9.3, 10.5, 9.9 | 7.8, 7.7, 7.6 | 1.7, 3.2, 2.4 | 36, 42, 40 |
 | B, and one thread, on a fourth seed | 8.2, 8.5 | 6.1, 6.4 | 1.2, 1.2 | 37, 36 |

@@ -8,7 +8,7 @@ use std::time::Duration;
 use super::LOOK_GAP;
 
 /// With less, the guard falls idle between bursts of work. With much more, its followers begin to probe.
-const LAG_TARGET: f64 = 0.08;
+const LAG_TARGET: f64 = 0.1;
 /// The door stands open until the lag passes the first, and again once it is under the second and nobody waits.
 const LAG_TO_CLOSE: f64 = 0.05;
 const LAG_TO_OPEN: f64 = 0.02;
