@@ -835,6 +835,8 @@ The older bugs above are not counted. Fixes caused 79 of the new ones: N2061, N2
 - [N4038: replacing a forgotten passphrase took the invite](N4038-passphrase-needs-the-invite.md)
 - [N4039, N4040: the check for locations reserved a gigabyte, and refused ordinary files](N4039-N4040-ordinary-files-are-refused.md)
 - [N4440: three buttons failed in every language but English](N4440-translated-request-names.md)
+- [N4035: a first photo stayed "Not sent" after the codecs had come](N4035-photo-waits-for-no-codecs.md)
+- [N4036: after an outage, the web app waited a minute to send](N4036-browser-punishes-failed-handshakes.md)
 
 ## Without a number
 

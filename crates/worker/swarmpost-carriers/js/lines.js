@@ -76,6 +76,14 @@ export class Lines {
     this.#session(line)?.probe();
   }
 
+  /**
+   * @param {number} line
+   * @param {number} rate Bytes a second.
+   */
+  tellRate(line, rate) {
+    this.#session(line)?.tellRate(rate);
+  }
+
   /** @param {number} line */
   close(line) {
     this.#lines.get(line)?.close();
@@ -250,6 +258,11 @@ class Session {
   probe() {
     this.#lastProbe = (this.#lastProbe % 255) + 1;
     this.#probes?.write(Uint8Array.of(PROBE, this.#lastProbe)).catch(() => {});
+  }
+
+  /** @param {number} rate The browser puts the session's number, 0, before these bytes, and the guard reads all four. */
+  tellRate(rate) {
+    this.#probes?.write(Uint8Array.of(rate >> 8, rate >> 16, rate >> 24)).catch(() => {});
   }
 
   close() {

@@ -10,7 +10,7 @@ use swarmpost_map::WebKey;
 use swarmpost_wire::link::LinkId;
 use wasm_bindgen::prelude::*;
 
-use crate::{LineId, Links, News, Order, Way};
+use crate::{LineId, Links, News, Order, Pace, Way};
 
 /// Takes a line, the name of what happened, a stream and bytes.
 type Listener = Closure<dyn FnMut(LineId, String, f64, Vec<u8>)>;
@@ -29,6 +29,8 @@ extern "C" {
     fn cancel(this: &Lines, line: LineId, stream: f64);
     #[wasm_bindgen(method)]
     fn probe(this: &Lines, line: LineId);
+    #[wasm_bindgen(method, js_name = tellRate)]
+    fn tell_rate(this: &Lines, line: LineId, rate: f64);
     #[wasm_bindgen(method)]
     fn close(this: &Lines, line: LineId);
     #[wasm_bindgen(method, js_name = tickAfter)]
@@ -110,6 +112,16 @@ impl Carriers {
         self.0.links.borrow_mut().close_all()
     }
 
+    /// See [`Links::pace`].
+    pub fn pace(&self) -> Option<Pace> {
+        self.0.links.borrow().pace
+    }
+
+    /// Takes the pace that an earlier visit has measured.
+    pub fn recall(&mut self, pace: Option<Pace>) {
+        self.0.links.borrow_mut().pace = pace;
+    }
+
     /// See [`Links::bytes`].
     pub fn bytes(&self) -> (u64, u64) {
         self.0.links.borrow().bytes()
@@ -140,6 +152,7 @@ impl Shared {
                 }
                 Order::Cancel(stream) => lines.cancel(line, stream as f64),
                 Order::Probe => lines.probe(line),
+                Order::Rate(rate) => lines.tell_rate(line, rate as f64),
                 Order::Close => lines.close(line),
             }
         }

@@ -12,6 +12,7 @@ use swarmpost_streams::certificate::{Point, TIMELESS_DAY, certificate, day_at, d
 use swarmpost_wire::link::Hello;
 
 use crate::line::{LineId, Order, Orders, Way};
+use crate::risks::Risks;
 
 /// A page cannot see whether a handshake is being answered. This is longer than most take on a thin link.
 const WEB_RTC_AFTER: Duration = Duration::from_secs(3);
@@ -31,6 +32,8 @@ pub(crate) struct Dial {
     /// The ways that have not begun, each with its wait after the one before.
     waiting: VecDeque<(Duration, Way, SocketAddr)>,
     began_last: Moment,
+    /// Where WebTransport is tried as soon as a knock is answered.
+    pub unheard: Vec<SocketAddr>,
     pub tries: Vec<Try>,
 }
 
@@ -39,6 +42,8 @@ pub(crate) struct Try {
     pub way: Way,
     pub began: Moment,
     pub is_heard: bool,
+    /// Its address, if it is by WebTransport and no knock there had been answered.
+    pub blindly_at: Option<SocketAddr>,
 }
 
 /// When another handshake may begin, given when those began that are still unanswered.
@@ -74,7 +79,7 @@ impl Dial {
             None => WEB_RTC_AFTER,
         };
         let waiting = ways(Way::WebTransport, Duration::ZERO).chain(ways(Way::WebRtc, head_start)).collect();
-        Some(Self { hello, map_start, key, waiting, began_last: now, tries: Vec::new() })
+        Some(Self { hello, map_start, key, waiting, began_last: now, unheard: Vec::new(), tries: Vec::new() })
     }
 
     /// When those of its tries by `way` began that have heard nothing.
@@ -88,8 +93,27 @@ impl Dial {
         Some((way, if self.tries.is_empty() { self.began_last } else { self.began_last + wait }))
     }
 
-    pub fn begin_next(&mut self, now: Moment, wall: WallTime, orders: &mut Orders) {
-        let Some((_, way, address)) = self.waiting.pop_front() else { return };
+    /// A knock by UDP has been answered.
+    pub fn note_answer(&mut self, address: SocketAddr) {
+        for address in self.unheard.extract_if(.., |it| *it == address) {
+            self.waiting.push_front((Duration::ZERO, Way::WebTransport, address));
+        }
+    }
+
+    /// Returns where to knock, if that must come first.
+    pub fn begin_next(
+        &mut self,
+        now: Moment,
+        wall: WallTime,
+        risks: &mut Risks,
+        orders: &mut Orders,
+    ) -> Option<SocketAddr> {
+        let (_, way, address) = self.waiting.pop_front()?;
+        let is_blind = way == Way::WebTransport && !risks.has_answered(now, address);
+        if is_blind && !risks.may_try_blindly(now) {
+            self.unheard.push(address);
+            return Some(address);
+        }
         let days = match way {
             Way::WebTransport => days_valid_on(day_at(wall.0 / 1000)),
             Way::WebRtc => TIMELESS_DAY..=TIMELESS_DAY,
@@ -97,8 +121,18 @@ impl Dial {
         let certificates = days.map(|day| certificate(&self.key, day)).collect();
         let is_returning = self.hello.is_returning;
         let line = orders.begin(Order::Connect { way, address, certificates, is_returning });
-        self.tries.push(Try { line, way, began: now, is_heard: false });
+        self.tries.push(Try {
+            line,
+            way,
+            began: now,
+            is_heard: false,
+            blindly_at: is_blind.then_some(address),
+        });
         self.began_last = now;
+        if way == Way::WebTransport {
+            risks.note_try(now, line);
+        }
+        None
     }
 
     /// When it is given up, once every way has begun.

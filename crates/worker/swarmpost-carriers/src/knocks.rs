@@ -15,11 +15,11 @@ const KNOCK_WAIT: Duration = Duration::from_secs(8);
 #[derive(Default)]
 pub(crate) struct Knocks(Vec<Knock>);
 
-struct Knock {
-    /// The name of its answer.
-    id: LinkId,
-    address: SocketAddr,
-    tcp: bool,
+pub(crate) struct Knock {
+    /// The name of its answer, if the engine has asked for it.
+    pub id: Option<LinkId>,
+    pub address: SocketAddr,
+    pub tcp: bool,
     /// One by TCP may have to wait for its turn.
     line: Option<LineId>,
     since: Moment,
@@ -27,16 +27,16 @@ struct Knock {
 
 impl Knocks {
     /// One that repeats another takes its answer over, so that an outage piles up no connections.
-    pub fn add(&mut self, now: Moment, id: LinkId, address: SocketAddr, tcp: bool) {
+    pub fn add(&mut self, now: Moment, id: Option<LinkId>, address: SocketAddr, tcp: bool) {
         match self.0.iter_mut().find(|knock| (knock.address, knock.tcp) == (address, tcp)) {
-            Some(knock) => knock.id = id,
+            Some(knock) => knock.id = id.or(knock.id),
             None => self.0.push(Knock { id, address, tcp, line: None, since: now }),
         }
     }
 
     /// Ends the knock on `line`, if that has one.
-    pub fn take(&mut self, line: LineId) -> Option<LinkId> {
-        self.0.extract_if(.., |knock| knock.line == Some(line)).next().map(|knock| knock.id)
+    pub fn take(&mut self, line: LineId) -> Option<Knock> {
+        self.0.extract_if(.., |knock| knock.line == Some(line)).next()
     }
 
     /// Begins and ends those that are due, and returns when to look again. `dials` are WebRTC's that are unanswered.

@@ -8,8 +8,11 @@ mod dial;
 mod knocks;
 mod line;
 mod links;
+mod pace;
+mod risks;
 mod wire;
 
 pub use carriers::Carriers;
 pub use line::{LineId, News, Order, Way};
 pub use links::Links;
+pub use pace::Pace;

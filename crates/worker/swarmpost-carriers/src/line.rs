@@ -52,6 +52,8 @@ pub enum Order {
     Cancel(u64),
     /// Sends a datagram that the guard answers.
     Probe,
+    /// Tells the guard how many bytes a second the link brings.
+    Rate(u64),
     /// Hangs up. No more news of the line is wanted.
     Close,
 }

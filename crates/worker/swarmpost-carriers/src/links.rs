@@ -11,8 +11,10 @@ use swarmpost_streams::{Command, GuardEvent, Session};
 use swarmpost_wire::link::{LinkId, Obstacle, Rates, Target};
 
 use crate::dial::{Dial, Try, next_turn};
-use crate::knocks::Knocks;
+use crate::knocks::{Knock, Knocks};
 use crate::line::{LineId, News, Order, Orders, Way};
+use crate::pace::{Meter, Pace};
+use crate::risks::Risks;
 use crate::wire::Wire;
 
 /// A line that fails sooner than this was refused, and did not time out.
@@ -21,8 +23,11 @@ const REFUSED_WITHIN: Duration = Duration::from_secs(3);
 /// Turns an engine's outputs into [`Order`]s, and [`News`] into its inputs.
 #[derive(Default)]
 pub struct Links {
+    /// That of the last long download.
+    pub pace: Option<Pace>,
     open: BTreeMap<LinkId, Link>,
     knocks: Knocks,
+    risks: Risks,
     last_way: Option<Way>,
     orders: Orders,
     inputs: Vec<(LinkId, Input)>,
@@ -34,6 +39,7 @@ struct Link {
     state: State,
     heard_at: Moment,
     received_bytes: u64,
+    meter: Meter,
     /// What to say if it ends now.
     obstacle: Obstacle,
 }
@@ -69,7 +75,9 @@ impl Links {
                 {
                     Some(dial) => {
                         let (state, obstacle) = (State::Dialling(dial), Obstacle::Silence);
-                        self.open.insert(link, Link { state, heard_at: now, received_bytes: 0, obstacle });
+                        let meter = Meter::default();
+                        self.open
+                            .insert(link, Link { state, heard_at: now, received_bytes: 0, meter, obstacle });
                     }
                     None => self.inputs.push((link, Input::Closed(Obstacle::HungUp))),
                 }
@@ -77,10 +85,10 @@ impl Links {
             // A browser talks only to a key that it knows beforehand.
             Output::Dial { link, .. } => self.inputs.push((link, Input::Closed(Obstacle::NoRoute))),
             Output::Knock { link, target: Target::Relay { addresses, .. }, tcp } => {
-                addresses.into_iter().for_each(|address| self.knocks.add(now, link, address, tcp));
+                addresses.into_iter().for_each(|address| self.knocks.add(now, Some(link), address, tcp));
             }
             Output::Ring { link, target: Target::Relay { addresses, .. } } => {
-                addresses.into_iter().for_each(|address| self.knocks.add(now, link, address, true));
+                addresses.into_iter().for_each(|address| self.knocks.add(now, Some(link), address, true));
             }
             Output::Knock { .. } | Output::Ring { .. } => {}
             Output::Open { link, stream, onion } => self.obey(link, Command::Open(stream, onion)),
@@ -94,8 +102,10 @@ impl Links {
 
     /// Takes what the browser says of a line.
     pub fn hear(&mut self, now: Moment, line: LineId, news: News) {
-        if let Some(id) = self.knocks.take(line) {
-            self.inputs.extend((news == News::Heard).then_some((id, Input::Echo)));
+        if let Some(knock) = self.knocks.take(line) {
+            if news == News::Heard {
+                self.hear_knock(now, &knock);
+            }
             return self.orders.give(line, Order::Close);
         }
         let Some((&id, link)) = self.open.iter_mut().find(|(_, link)| link.lines().contains(&line)) else {
@@ -109,21 +119,28 @@ impl Links {
         match &mut link.state {
             State::Dialling(dial) if matches!(news, News::Up | News::Closed) => {
                 let place = dial.tries.iter().position(|it| it.line == line).expect("the link has this line");
-                let Try { way, began, .. } = dial.tries.remove(place);
+                let Try { way, began, blindly_at, .. } = dial.tries.remove(place);
                 if news == News::Closed {
+                    dial.unheard.extend(blindly_at);
                     if way == Way::WebRtc && now - began < REFUSED_WITHIN {
                         link.obstacle = Obstacle::HungUp;
                     }
                     return self.orders.give(line, Order::Close);
                 }
+                self.risks.note_success(line);
                 dial.tries.iter().for_each(|loser| self.orders.give(loser.line, Order::Close));
                 let wire = Wire::new(now, line, way, now - began);
+                let rate = self.pace.filter(|_| !wire.is_tcp()).and_then(|pace| pace.rate_at(wire.rtt()));
+                rate.into_iter().for_each(|rate| self.orders.give(line, Order::Rate(rate)));
                 self.inputs.push((id, Input::Up { rtt: wire.rtt(), is_all_clear: false }));
                 link.state = State::Up(Session::new(wire, dial.hello.clone(), dial.map_start.clone()));
                 (link.obstacle, self.last_way) = (Obstacle::HungUp, Some(way));
             }
             State::Dialling(dial) => dial.tries.iter_mut().for_each(|it| it.is_heard |= it.line == line),
             State::Up(session) => {
+                if let (News::Data(_, bytes), Some(rtt)) = (&news, session.wire.least_rtt()) {
+                    self.pace = link.meter.note(now, bytes.len(), rtt).or(self.pace);
+                }
                 let (mut events, mut told) = (Vec::new(), Vec::new());
                 let taken = session.wire.take(now, news, &mut events);
                 let handled = events.into_iter().try_for_each(|event| session.handle(event, &mut told));
@@ -193,6 +210,19 @@ impl Links {
         (self.sent_bytes, self.received_bytes)
     }
 
+    fn hear_knock(&mut self, now: Moment, knock: &Knock) {
+        self.inputs.extend(knock.id.map(|id| (id, Input::Echo)));
+        if knock.tcp {
+            return;
+        }
+        self.risks.note_answer(now, knock.address);
+        for link in self.open.values_mut() {
+            if let State::Dialling(dial) = &mut link.state {
+                dial.note_answer(knock.address);
+            }
+        }
+    }
+
     fn dials(&self) -> impl Iterator<Item = &Dial> {
         self.open
             .values()
@@ -211,7 +241,8 @@ impl Links {
                 return Some(due);
             }
             if let State::Dialling(dial) = &mut self.open.get_mut(&id)?.state {
-                dial.begin_next(now, wall, &mut self.orders);
+                let door = dial.begin_next(now, wall, &mut self.risks, &mut self.orders);
+                door.into_iter().for_each(|address| self.knocks.add(now, None, address, false));
             }
         }
         None

@@ -31,6 +31,7 @@ struct WebSession {
     /// The lesser of the last two samples, so that an outage does not count as a round trip.
     rtt: Duration,
     last_sample: Duration,
+    least_rtt: Duration,
 }
 
 impl Wire {
@@ -39,7 +40,13 @@ impl Wire {
             Way::WebTransport => {
                 let rtt = handshake / WEB_TRANSPORT_TRIPS;
                 // A handshake may have waited for a lost packet, or for the browser, so a probe measures again.
-                Kind::Session(WebSession { signals: vec![Order::Probe], probed: None, rtt, last_sample: rtt })
+                Kind::Session(WebSession {
+                    signals: vec![Order::Probe],
+                    probed: None,
+                    rtt,
+                    last_sample: rtt,
+                    least_rtt: rtt,
+                })
             }
             Way::WebRtc => {
                 let mut slices = Slices::new(now, End::Worker, handshake / WEB_RTC_TRIPS);
@@ -61,6 +68,11 @@ impl Wire {
         }
     }
 
+    /// `None` by WebRTC, where the guard sets no pace.
+    pub fn least_rtt(&self) -> Option<Duration> {
+        if let Kind::Session(session) = &self.kind { Some(session.least_rtt) } else { None }
+    }
+
     /// Adds what `news` means to `events`. An error ends the link.
     pub fn take(&mut self, now: Moment, news: News, events: &mut Vec<MuxEvent>) -> io::Result<()> {
         match (&mut self.kind, news) {
@@ -73,6 +85,7 @@ impl Wire {
             (Kind::Session(session), News::Echo) => {
                 if let Some((at, true)) = session.probed.take() {
                     (session.rtt, session.last_sample) = (session.last_sample.min(now - at), now - at);
+                    session.least_rtt = session.least_rtt.min(session.rtt);
                 }
                 events.push(MuxEvent::Probe);
             }

@@ -161,3 +161,84 @@ fn unanswered_handshakes_take_ever_longer_turns_and_knocks_by_tcp_wait_for_them(
     }
     assert_eq!((begun, knocked), (vec![4, 7, 13, 22], vec![false]));
 }
+
+/// Plays a browser in an outage: every handshake fails at once. Returns the other orders.
+fn fail_handshakes(links: &mut Links, now: Moment, sessions: &mut usize) -> Vec<(LineId, Order)> {
+    let mut others = Vec::new();
+    for _ in 0..3 {
+        for (line, order) in orders(links, now) {
+            if let Order::Connect { way, .. } = order {
+                *sessions += usize::from(way == Way::WebTransport);
+                links.hear(now, line, News::Closed);
+            } else {
+                others.push((line, order));
+            }
+        }
+    }
+    others
+}
+
+#[test]
+fn an_outage_fails_few_sessions_and_one_begins_as_soon_as_a_knock_is_answered() {
+    let (mut links, mut sessions) = (Links::default(), 0);
+    for second in (0..200).step_by(10) {
+        dial(&mut links, at(second), 1);
+        fail_handshakes(&mut links, at(second), &mut sessions);
+    }
+    assert_eq!(sessions, 5);
+
+    orders(&mut links, at(200));
+    dial(&mut links, at(200), 1);
+    let [(_, Order::Connect { way: Way::WebRtc, .. }), (knock, Order::Knock { tcp: false, .. })] =
+        orders(&mut links, at(200))[..]
+    else {
+        panic!()
+    };
+    links.hear(at(201), knock, News::Heard);
+    assert_eq!(ways(&mut links, at(201)), [Way::WebTransport]);
+
+    // The browser has forgotten the failures by then.
+    links.close_all();
+    dial(&mut links, at(400), 1);
+    assert_eq!(ways(&mut links, at(400)), [Way::WebTransport]);
+}
+
+#[test]
+fn a_dial_tries_a_guard_that_has_restarted_once_more() {
+    let mut links = Links::default();
+    dial(&mut links, at(0), 1);
+    orders(&mut links, at(0));
+    links.hear(at(0), 1, News::Closed);
+    assert_eq!(ways(&mut links, at(0)), [Way::WebRtc]);
+    for (second, expected) in [(1, vec![Way::WebTransport]), (2, vec![])] {
+        let key = SigningKey::from_seed([1; 32]).public();
+        let target = Target::Relay { key, addresses: vec![([192, 0, 2, 1], 443).into()] };
+        links.act(at(second), Output::Knock { link: LinkId(99), target, tcp: false }, |_| None);
+        let Some(&(knock, Order::Knock { .. })) = orders(&mut links, at(second)).last() else { panic!() };
+        links.hear(at(second), knock, News::Heard);
+        assert_eq!(ways(&mut links, at(second)), expected);
+        links.hear(at(second), knock + 1, News::Closed);
+    }
+}
+
+#[test]
+fn a_guard_is_told_the_rate_of_the_last_download_if_the_link_seems_the_same() {
+    let milliseconds = |count: u64| Moment(count * 1000);
+    let mut links = Links::default();
+    dial(&mut links, at(0), 1);
+    orders(&mut links, at(0));
+    links.hear(milliseconds(1300), 1, News::Up);
+    for tick in 0..300 {
+        links.hear(milliseconds(2000 + 20 * tick), 1, News::Data(7, vec![0; 1100].into()));
+    }
+    let rate_told = |handshake| {
+        let mut later = Links::default();
+        later.pace = links.pace;
+        dial(&mut later, at(0), 1);
+        orders(&mut later, at(0));
+        later.hear(milliseconds(handshake), 1, News::Up);
+        let rate = |(_, order)| if let Order::Rate(rate) = order { Some(rate) } else { None };
+        orders(&mut later, milliseconds(handshake)).into_iter().find_map(rate)
+    };
+    assert_eq!([1000, 1400, 2000].map(rate_told), [None, Some(48 << 10), None]);
+}

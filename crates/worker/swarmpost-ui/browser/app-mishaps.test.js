@@ -181,6 +181,29 @@ test("texts pass files while the host holds back the codecs", async (context) =>
   await message("Help").getByText("Saved").waitFor(PATIENCE);
 });
 
+test("a photo goes by itself once slow codecs have come, unless it has been taken back to edit", async (context) => {
+  let hasCodecs = false;
+  const { amina, page, button, message, write } = await start(context, (phone) => {
+    phone.host.change = (path, data) => (path === CODECS && !hasCodecs ? undefined : data);
+  });
+  await page.locator("#file").setInputFiles(await drawPhoto());
+  await write("The pump");
+  await page.locator(".unqueued").waitFor();
+  await page.locator("#file").setInputFiles(file("wells.csv", "well,4"));
+  await write("The table");
+  await button("Edit").nth(1).waitFor();
+  await write("It runs");
+  await message("It runs").getByText("Saved").waitFor(PATIENCE);
+  await button("Edit").nth(1).click();
+  await page.locator("#chosen").waitFor();
+  hasCodecs = true;
+  await message("The pump").getByText("Saved").waitFor(PATIENCE);
+  await write("The new table");
+  await message("The new table").getByText("Saved").waitFor(PATIENCE);
+  amina.run("sync");
+  assert.deepEqual(texts(amina.run("history", "Me")), ["It runs", "The pump", "The new table"]);
+});
+
 test("a long draft stays stored while a file that was set aside is edited", async (context) => {
   const { page, button, write } = await start(context, (phone) => {
     phone.host.change = (path, data) => (path === CODECS ? undefined : data);

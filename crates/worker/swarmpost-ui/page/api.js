@@ -128,7 +128,7 @@ import { shell } from "./shell.js";
  * @property {string} text
  * @property {string | null} file_name
  * @property {boolean} urgent
- * @property {"photo" | "original" | "with_location"} [preparation]
+ * @property {"photo" | "original" | "voice" | "with_location"} [preparation]
  * @property {{text: string, is_location?: boolean, isUnsure?: boolean} | null} problem
  *
  * @typedef {object} Owed Work for a group that waits on this device.

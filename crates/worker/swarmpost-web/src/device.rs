@@ -6,13 +6,14 @@ use std::time::Duration;
 use js_sys::Function;
 use serde::Serialize;
 use swarmpost_base::{Moment, Now, system_random};
-use swarmpost_carriers::Carriers;
+use swarmpost_carriers::{Carriers, Pace};
 use swarmpost_core::preparing::{self, Try};
-use swarmpost_core::requests::{GetContent, NoteUnpacking};
+use swarmpost_core::requests::{GetContent, ListUnqueued, NoteUnpacking};
 use swarmpost_core::{Call, Caller, Context, Core, Founding, Request, UsageMeter};
 use swarmpost_engine::{Engine, Output, Receive};
 use swarmpost_envelope::Identity;
-use swarmpost_mail::{Error, Row, Store};
+use swarmpost_mail::social::Preparation;
+use swarmpost_mail::{Error, Row, Setting, Store};
 use wasm_bindgen::prelude::*;
 
 use crate::files::check;
@@ -27,12 +28,15 @@ extern "C" {
 
 /// The two clocks are rounded apart by less.
 const SLEEP_MIN: Duration = Duration::from_secs(2);
+const PACE: Setting<Option<Pace>> = Setting::new("pace");
 
 /// A core that is open.
 #[wasm_bindgen]
 pub struct Device {
     core: RefCell<Core>,
     links: Carriers,
+    /// What the store has of their pace.
+    pace: Option<Pace>,
     usage: UsageMeter,
     /// The clocks at the last look, and how long the phone had slept by then.
     clocks: Cell<(Now, Duration)>,
@@ -65,9 +69,13 @@ impl Device {
         let now = Now::new(awake(), wall());
         core.engine.set_receive(Receive::Push);
         core.set_online(now.moment, true);
+        let pace = core.engine.store().read(now.wall, |tx| tx.setting(PACE)).ok().flatten().flatten();
+        let mut links = Carriers::new(rtc_port, move || drop(wake.call0(&JsValue::NULL)));
+        links.recall(pace);
         Ok(Self {
             core: RefCell::new(core),
-            links: Carriers::new(rtc_port, move || drop(wake.call0(&JsValue::NULL))),
+            links,
+            pace,
             usage: UsageMeter::new((0, 0), now.moment),
             clocks: Cell::new((now, Duration::ZERO)),
             preparing: None,
@@ -116,6 +124,19 @@ impl Device {
             }
         }
         Ok(None)
+    }
+
+    /// Queues the texts and voice notes that wait behind files, since the codecs cannot be had yet.
+    pub fn pass_files(&mut self) -> Result<(), JsError> {
+        for next in self.call(ListUnqueued {})? {
+            if next.problem.is_none()
+                && (next.file_name.is_none() || next.preparation == Preparation::Voice)
+                && let Some((this, job)) = preparing::begin(self, &next, true)?
+            {
+                this.end(self, job.pack())?;
+            }
+        }
+        Ok(())
     }
 
     /// Takes what the codecs made of that job.
@@ -198,6 +219,9 @@ impl Device {
         core.engine.tick(now.moment, &mut outputs);
         act(core, &mut self.links, &mut outputs);
         self.usage.record(core, now, self.links.bytes(), online);
+        if std::mem::replace(&mut self.pace, self.links.pace()) != self.pace {
+            core.engine.write(now.wall, |tx| tx.set_setting(PACE, &self.pace)).ok();
+        }
         let next = core.engine.flush(now, &mut outputs);
         act(core, &mut self.links, &mut outputs);
         next.map(|next| (next - self.now().moment).as_secs_f64() * 1e3)

@@ -10,6 +10,8 @@ import { showKeeping } from "./keeping.js";
 import { notify } from "./notifications.js";
 import * as owner from "./owner.js";
 
+const AWAITS_CODECS = t("This goes as soon as the part of the app for photos and files has been downloaded.");
+
 /**
  * A command takes effect once under its key, however often a core ends before it has answered.
  * @param {string} name
@@ -56,6 +58,9 @@ export const shell = {
       });
     });
     state.obstacle &&= noteDamage(state.obstacle);
+    for (const one of state.lacksCodecs ? state.unqueued : []) {
+      if (one.file_name && one.preparation !== "voice") one.problem ??= { text: AWAITS_CODECS, isUnsure: true };
+    }
     showAccount(state);
     showKeeping(state);
     notify(state);

@@ -31,6 +31,8 @@ const watchers = [];
 let revision = 0;
 let [free, measuredAt] = [Infinity, -1];
 let preparing = Promise.resolve();
+/** Whether the files that are to be sent wait for the codecs' download. */
+let lacksCodecs = false;
 
 /** @param {number} milliseconds */
 const pause = (milliseconds) => new Promise((resolve) => setTimeout(resolve, milliseconds));
@@ -149,13 +151,24 @@ async function prepareAll() {
   for (let job; !isClosed && (job = device.begin_preparing()); wake()) {
     const outcome = await prepare(job).catch((error) => error);
     if (isClosed) return;
+    lacksCodecs = outcome instanceof NoCodecs;
+    if (lacksCodecs) return awaitCodecs();
     if (outcome instanceof Uint8Array) device.end_preparing(outcome);
-    else if (!(outcome instanceof NoCodecs))
-      device.fail_preparing("this file is damaged, or too large for this device.");
-    // While mail can move, the texts behind it must not wait for the app's site.
-    else if (ask("GetLink", { duty: null })) device.fail_preparing(outcome.message);
-    else return device.withdraw();
+    else device.fail_preparing("this file is damaged, or too large for this device.");
   }
+}
+
+/** @param {number} id */
+function setAsideFile(id) {
+  const isWaiting = (/** @type {import("../api.js").Unqueued} */ one) => one.id === id && !one.problem;
+  if (!ask("ListUnqueued", {}).some(isWaiting)) return;
+  ask("NoteProblem", { id, problem: { text: new NoCodecs().message, is_location: false } });
+}
+
+function awaitCodecs() {
+  device.withdraw();
+  // While mail can move, the texts behind a file must not wait for the app's site.
+  if (ask("GetLink", { duty: null })) device.pass_files();
 }
 
 /** Queues all that waits to be prepared. A store that fails says so on the page, and what waits is tried again. */
@@ -205,13 +218,15 @@ answer(
 
     async nextState(change) {
       if (change === firstChange + revision) await new Promise((resolve) => watchers.push(() => resolve(null)));
-      return { ...ask("GetOverview", {}), change: firstChange + revision };
+      return { ...ask("GetOverview", {}), change: firstChange + revision, lacksCodecs };
     },
 
     async call(call) {
       const isAccept = call.name === "Accept";
       if (!isAccept && ask("FollowsUnqueued", { call })) await prepareWaiting();
       try {
+        // A file that the worker takes back to edit must not go by itself.
+        if (call.name === "GetUnqueuedText") setAsideFile(call.with.id);
         return device.call(call);
       } finally {
         if (revision !== device.revision()) wake();

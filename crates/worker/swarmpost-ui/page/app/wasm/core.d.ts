@@ -21,6 +21,7 @@ export class Device {
   step(): number | undefined;
   close(): void;
   begin_preparing(): Uint8Array | undefined;
+  pass_files(): void;
   end_preparing(outcome: Uint8Array): void;
   fail_preparing(why: string): void;
   withdraw(): void;
