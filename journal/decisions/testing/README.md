@@ -12,3 +12,4 @@
 - [The whole fleet, a second time](whole-fleet.md)
 - [A lab that shows a storm, and where its time goes](storm.md)
 - [Staff in the lab, and whether their swarms are hot](staff-in-the-lab.md)
+- [Running on full disks](full-disks.md)

@@ -20,3 +20,25 @@ Every shard has the same bytes, since the fleet's skew would overfill some machi
 ## One swarm at full depth
 
 **The question for separate machines.** With 27 GB of real bytes on each of six members, and a sixth of that in memory, does a swarm keep its waits, its memory and every byte through a storm, expiry and a refill? One machine here has neither the 190 GB nor so small a cache.
+
+The borrowed machines had 25.6 GB free, so the members held **21 GB** of bodies and not 27: 1.87 million messages, in 22.7 GB of disk. This is `full-swarm.toml` at `accd39d8`, once, beside one run with no stock and no wipe.
+Six machines had one core and 4 GB each, and one with four cores ran the rest. It all took about 4 core-hours.
+
+| | full | empty |
+|---|---|---|
+| writing the stock; building the indexes from it | 56 s; 54 s | |
+| the storm's catch-up, median / p99 of 133 wakers, s | 2.05 / 5.8 | 2.03 / 7.0 |
+| sends before the storm, median / p99, s | 0.50 / 3.4 | 0.50 / 4.0 |
+| sends after it | 0.51 / 3.7 | 0.52 / 3.7 |
+| sends during the refill | 0.57 / 3.8 | |
+| the refill on the cheap disk; with its limit lifted | about 8 MB/s; about 130 | |
+| a member's heap, sampled every 10 s and read every 40: serving; being filled | under 40 MB; 85 | |
+| failed fetches | 12.6% | 3.8% |
+
+No promise was broken. All 72 copies were whole and right to the byte, the refilled ones included, and 9,927 messages were read through onions. Depth costs the waits nothing that this run can show, since lost hops and the files' own bytes make the tails.
+
+**The refill costs readers a retry.** For as long as a member is being filled, the reads that are aimed at it are refused, and go to another member. That was 107 of the 174 failed fetches. On a cheap disk it lasts for most of an hour.
+
+**A wrong guess.** The sample was first read in batches, each of which waited for its slowest read. With 2% of hops lost, nearly every batch met the lab's timeout of 15 s, and the sample took 12 minutes.
+
+**For the whole fleet.** Five members of 4.4 GB take 24 GB of such a machine, which leaves no room for a repair. So it takes four to a machine, and a number of shards that the swarms divide.
