@@ -101,6 +101,7 @@ pub async fn knock(
     target: Target,
     packet: Option<[u8; KNOCK_BYTES]>,
 ) -> bool {
+    let target = sockets.route_to(target).await;
     let mut tries = JoinSet::new();
     let mut connections = Vec::new();
     let start = Instant::now();

@@ -12,6 +12,7 @@ mod guard_tls;
 mod hopping;
 mod knock;
 mod meter;
+mod nat64;
 mod patience;
 mod proxy;
 mod race;
@@ -29,7 +30,7 @@ pub use door::{Door, Turn};
 pub use guard_tls::GuardTls;
 pub use proxy::ProxySetting;
 pub use quinn;
-pub use sockets::{ByteStream, Connecting, Sockets, SystemSockets, lacks_bbr, tune_for_bad_links};
+pub use sockets::{ByteStream, Connecting, Routing, Sockets, SystemSockets, lacks_bbr, tune_for_bad_links};
 pub use swarmpost_streams::{GuardEvent, STREAMS_MAX, frame, violation};
 pub use web_tls::WebIdentity;
 

@@ -11,8 +11,10 @@ use std::time::Duration;
 
 use quinn::AsyncUdpSocket;
 use rand::seq::SliceRandom;
+use swarmpost_wire::link::Target;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpSocket, TcpStream};
+use tokio::task::JoinSet;
 
 /// Anything that behaves like a TCP connection.
 pub trait ByteStream: AsyncRead + AsyncWrite + Send + Unpin {}
@@ -21,6 +23,9 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin> ByteStream for T {}
 
 /// A TCP connection in the making.
 pub type Connecting = Pin<Box<dyn Future<Output = io::Result<Box<dyn ByteStream>>> + Send>>;
+
+/// A target whose addresses are being worked out.
+pub type Routing = Pin<Box<dyn Future<Output = Target> + Send>>;
 
 /// A source of sockets.
 pub trait Sockets: Send + Sync {
@@ -36,6 +41,10 @@ pub trait Sockets: Send + Sync {
     fn connect_by_name(&self, _name: &str) -> Connecting {
         Box::pin(std::future::ready(Err(io::ErrorKind::NetworkUnreachable.into())))
     }
+    /// `target`, with the addresses that this device must use for it.
+    fn route_to(&self, target: Target) -> Routing {
+        Box::pin(std::future::ready(target))
+    }
     /// Whether they go through a proxy, which mail must then not go round.
     fn uses_proxy(&self) -> bool {
         false
@@ -46,6 +55,9 @@ pub trait Sockets: Send + Sync {
 #[cfg(unix)]
 const SEGMENT_BYTES_MAX: u32 = 1200;
 
+/// The head start of each of a name's addresses over the next, as RFC 8305 advises.
+const RECORD_GAP: Duration = Duration::from_millis(250);
+
 /// The operating system's sockets.
 #[derive(Clone, Copy, Default)]
 pub struct SystemSockets {
@@ -54,6 +66,15 @@ pub struct SystemSockets {
 }
 
 impl SystemSockets {
+    fn bind(&self, guard: SocketAddr) -> io::Result<UdpSocket> {
+        let any = if guard.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+        UdpSocket::bind((self.source.unwrap_or(any), 0))
+    }
+
+    fn check_route(&self, guard: SocketAddr) -> io::Result<()> {
+        self.bind(guard)?.connect(guard)
+    }
+
     fn open(&self, guard: SocketAddr, linger: Option<Duration>) -> Connecting {
         let source = self.source;
         Box::pin(async move {
@@ -74,14 +95,12 @@ impl SystemSockets {
 
 impl Sockets for SystemSockets {
     fn packet_socket(&self, guard: SocketAddr) -> io::Result<Arc<dyn AsyncUdpSocket>> {
-        let any = if guard.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
-        let bind = || UdpSocket::bind((self.source.unwrap_or(any), 0));
         // quinn hides a missing route. The socket that it gets stays unconnected, so that it follows a change of network.
-        bind()?.connect(guard)?;
+        self.check_route(guard)?;
         #[cfg(windows)]
-        return windows::wrap(bind()?);
+        return windows::wrap(self.bind(guard)?);
         #[cfg(unix)]
-        quinn::Runtime::wrap_udp_socket(&quinn::TokioRuntime, bind()?)
+        quinn::Runtime::wrap_udp_socket(&quinn::TokioRuntime, self.bind(guard)?)
     }
 
     fn connect(&self, guard: SocketAddr) -> Connecting {
@@ -97,14 +116,30 @@ impl Sockets for SystemSockets {
         Box::pin(async move {
             let found = tokio::net::lookup_host(name).await.map_err(|_| io::ErrorKind::HostUnreachable)?;
             let mut addresses: Vec<_> = found.collect();
-            // One that hangs must not be first every time.
+            // Workers must not all choose the same guard.
             addresses.shuffle(&mut rand::rng());
-            for address in addresses {
-                if let Ok(stream) = sockets.connect(address).await {
-                    return Ok(stream);
+            let mut tries = JoinSet::new();
+            while !(addresses.is_empty() && tries.is_empty()) {
+                tries.extend(addresses.pop().map(|address| sockets.connect(address)));
+                tokio::select! {
+                    Some(ended) = tries.join_next() => if let Ok(Ok(stream)) = ended { return Ok(stream) },
+                    () = tokio::time::sleep(RECORD_GAP), if !addresses.is_empty() => {}
                 }
             }
             Err(io::ErrorKind::HostUnreachable.into())
+        })
+    }
+
+    fn route_to(&self, mut target: Target) -> Routing {
+        let sockets = *self;
+        Box::pin(async move {
+            if let Target::Relay { addresses, .. } = &mut target
+                && addresses.iter().any(SocketAddr::is_ipv4)
+                && addresses.iter().all(|&address| sockets.check_route(address).is_err())
+            {
+                crate::nat64::translate(addresses).await;
+            }
+            target
         })
     }
 }

@@ -88,6 +88,7 @@ pub struct Dial {
 
 impl Dial {
     pub async fn run(self, target: Target) -> Result<Reached, Obstacle> {
+        let target = self.sockets.route_to(target).await;
         let is_udp_heard = lock(&self.meter.device).udp_heard_at.is_some_and(|at| at.elapsed() < SILENCE_MAX);
         // A guard that has called by UDP would put TCP at the end of its line.
         let has_call = self.called.is_some() && !lock(&self.udp).is_tcp_only;

@@ -52,16 +52,16 @@ impl Invite {
     /// An invite that lists a few guards of each duty, on hosts and in sites of their own. A middle must meet no worker.
     pub fn new(signers: Signers, map: &Map, pass: Pass) -> Self {
         let mut listed = Vec::<(NodeId, &Relay)>::new();
-        for needs_new_site in [true, false] {
-            for (&node, relay) in map.relays.iter().filter(|(_, relay)| relay.duty != Duty::Middle) {
-                let mut alike = listed.iter().filter(|(_, other)| other.duty == relay.duty);
-                if alike.clone().count() < Self::RELAYS_MAX / Duty::GUARDS.len()
-                    && !alike.any(|(_, other)| {
-                        other.host == relay.host || needs_new_site && other.shares_site(relay)
-                    })
-                {
-                    listed.push((node, relay));
-                }
+        for duty in Duty::GUARDS {
+            let first = listed.len();
+            for _ in 0..Self::RELAYS_MAX / Duty::GUARDS.len() {
+                let alike = || listed[first..].iter().map(|(_, other)| *other);
+                let free = map.relays_with(duty).filter(|(_, relay)| alike().all(|it| it.host != relay.host));
+                // A worker may have only one version of IP.
+                let next = free.min_by_key(|(_, relay)| {
+                    (!relay.adds_ip_version(alike()), alike().any(|it| it.shares_site(relay)))
+                });
+                listed.extend(next);
             }
         }
         listed.sort_by_key(|(node, _)| *node);

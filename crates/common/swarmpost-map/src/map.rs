@@ -162,6 +162,16 @@ pub struct Relay {
 }
 
 impl Relay {
+    /// Whether it has an address of an IP version that all the `others` lack.
+    pub fn adds_ip_version<'a>(&self, others: impl Iterator<Item = &'a Self> + Clone) -> bool {
+        let has = |relay: &Self, is_v4| {
+            relay.more_addresses.iter().chain([&relay.contact.address]).any(|it| it.is_ipv4() == is_v4)
+        };
+        [true, false]
+            .into_iter()
+            .any(|is_v4| has(self, is_v4) && !others.clone().any(|other| has(other, is_v4)))
+    }
+
     /// A relay with one address.
     pub fn new(host: HostId, duty: Duty, contact: Contact) -> Self {
         Self { host, duty, contact, more_addresses: Vec::new(), extras: Extras::default() }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use rand::RngExt;
 use rand::seq::SliceRandom;
 use swarmpost_base::Moment;
-use swarmpost_map::Duty;
+use swarmpost_map::{Contact, Duty, Relay};
 use swarmpost_wire::link::{Hello, LinkId, Target};
 
 use crate::Output;
@@ -455,6 +455,15 @@ fn strangers(cx: &mut Context, duty: Duty, is_map_wanted: bool) -> VecDeque<Targ
     all.sort_by_key(|&(is_mapped, its_duty, ..)| (is_mapped, its_duty != Some(duty)));
     let first = all.iter().filter(|(is_mapped, ..)| !is_mapped).count() + LIKELY_STRANGERS;
     all.get_mut(first..).unwrap_or_default().shuffle(cx.random);
+    // This device may lack the IP version of all those. Any sooner, and everybody who lost their guards would go to the same few.
+    let relay = |contact: &Contact| mapped().find(|relay| relay.contact == *contact);
+    let tried = Vec::from_iter(all.iter().take(first).filter_map(|(_, _, contact, _)| relay(contact)));
+    let is_other = |it: &Relay| it.duty == duty && it.adds_ip_version(tried.iter().copied());
+    if let Some(rest) = all.get_mut(first..)
+        && let Some(place) = rest.iter().position(|(_, _, contact, _)| relay(contact).is_some_and(is_other))
+    {
+        rest.swap(0, place);
+    }
     all.into_iter()
         .map(|(_, _, contact, more)| Target::Relay {
             key: contact.key,
