@@ -804,6 +804,7 @@ The older bugs above are not counted. Fixes caused 79 of the new ones: N2061, N2
 - [N4019: an admin who had overruled a sign-out was told "you were removed"](N4019-sign-out-shown-as-removal.md)
 - [In a storm, saved texts took up to 40 s to reach connected followers](N4021-a-storm-makes-followers-late.md)
 - [N4030: ten members' scrubs filled a shared disk](N4030-scrubs-fill-a-shared-disk.md)
+- [N4031 to N4033: three kinds of link carried no mail](N4031-links-that-carried-nothing.md)
 - [N4034: after a loss, dropped mail that went again filled the quota](N4034-dropped-mail-fills-quota.md)
 - [N4100: after an election, a swarm with three full disks answered no fetches](N4100-full-disks-after-a-new-history.md)
 - [N4120 to N4122: three leads about losses](N4120-leads-about-losses.md)
