@@ -245,3 +245,42 @@ test("changes that wait are listed, a rename shows once it is in force, and a st
   await page.locator("#subtitle", { hasText: /^3 members$/ }).waitFor();
   await page.locator("#held").waitFor({ state: "hidden" });
 });
+
+test("a message that is discarded or cancelled can be had back", async (context) => {
+  const { page, button, message, open, write } = await start(context);
+  const box = page.getByRole("textbox", { name: "Message" });
+  await open("Amina");
+  await page.locator("#file").setInputFiles(file("locked.7z", Buffer.from("7z\xbc\xaf\x27\x1c\0\x04", "latin1")));
+  await write("The survey");
+  await button("Discard").click();
+  await button("Undo").click();
+  await page.locator("#chosen", { hasText: "locked.7z" }).waitFor();
+  assert.equal(await box.inputValue(), "The survey");
+
+  world.down();
+  try {
+    await page.locator("#file").setInputFiles(file("wells.csv", "well,depth\n".repeat(2000)));
+    await button("Send").click();
+    await message("The survey").getByRole("button", { name: "Cancel" }).click();
+    await button("Write it again").click();
+    await page.locator("#chosen", { hasText: /wells.csv\s+22 kB/ }).waitFor();
+    assert.equal(await box.inputValue(), "The survey");
+  } finally {
+    world.up();
+  }
+});
+
+test("a draft that could not be stored is stored later, with no more typing", UI_ONLY, async (context) => {
+  const { page, open } = await start(context);
+  await open("Amina");
+  let refusals = 2;
+  await page.route("**/api/call", (route) =>
+    route.request().postDataJSON().name === "SetPageNote" && refusals-- > 0
+      ? route.fulfill({ status: 500, body: "the local store failed: disk I/O error" })
+      : route.continue(),
+  );
+  await page.getByRole("textbox", { name: "Message" }).fill("Half a thought");
+  const isStored = async () => Object.values(await askCore(page, "GetPageNotes", {})).includes("Half a thought");
+  for (let looks = 0; looks < 100 && !(await isStored()); looks++) await setTimeout(100);
+  assert.ok(await isStored());
+});

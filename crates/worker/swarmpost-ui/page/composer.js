@@ -1,6 +1,6 @@
 // The box to write in, and whatever has been written and is not yet in the outbox.
 
-import { call, changeGroup, history, unqueuedFile } from "./api.js";
+import { call, changeGroup, fileOf, history, unqueuedFile } from "./api.js";
 import { fromCore } from "./core-words.js";
 import { ask, attempt, find, make, showAll } from "./dom.js";
 import { addressees, detailedBy, isEmpty, keep, originals, recall, send as sendDraft } from "./drafts.js";
@@ -14,6 +14,7 @@ import { RECORDING, fileTitle, playButton } from "./voice.js";
 /** @import { Conversation, Unqueued } from "./api.js" */
 /** @import { Draft } from "./drafts.js" */
 
+const UNDO_MILLISECONDS = 15_000;
 const FILE_BYTES_MAX = 25 * 1024 * 1024;
 const PHOTO_BYTES_MAX = 100 * 1024 * 1024;
 const PHOTO_TYPES = [
@@ -60,6 +61,8 @@ const visited = new Map();
  */
 const leaving = new Map();
 let lastId = 0;
+/** @type {ReturnType<typeof setTimeout> | undefined} */
+let undoTimer;
 /** Stands for the ID of one that the program has taken, and has not been heard from since. */
 const STORED = 0;
 /**
@@ -126,6 +129,7 @@ export function withUnsent(conversations, unqueued) {
  */
 export function showComposer(conversation, writable) {
   const switched = conversation?.key !== open?.key;
+  if (switched) offerUndo();
   if (switched && open) drafts.set(open.key, current());
   const draft = draftOf(conversation?.key ?? "");
   [open, mayWrite] = [conversation, writable];
@@ -182,36 +186,86 @@ function whyUnsent({ text, isUnsure }) {
 
 /** @param {Unqueued} message */
 async function takeBack(message) {
-  const { id, key, file_name } = message;
-  /** @type {Omit<Draft, "urgent">} */
-  const written = leaving.get(message) ?? {
+  putInBox(message.key, await draftFrom(message));
+  leaving.delete(message);
+  showUnqueued();
+}
+
+/**
+ * @param {Unqueued} message
+ * @returns {Promise<Draft>}
+ */
+async function draftFrom(message) {
+  const { id, file_name, urgent, preparation } = message;
+  const draft = leaving.get(message) ?? {
     text: await call("GetUnqueuedText", { id }),
     file: file_name ? await unqueuedFile(id, file_name) : undefined,
+    urgent,
     replaces: id,
   };
+  if (draft.file && preparation && preparation !== "photo") originals.add(draft.file);
+  return draft;
+}
+
+/**
+ * Puts a message before whatever has been written since.
+ * @param {string} key
+ * @param {Draft} written
+ */
+function putInBox(key, written) {
   const since = isEmpty(draftOf(key)) ? undefined : draftOf(key);
   if ((written.file && since?.file) || (written.replaces && since?.replaces)) {
     throw new Error(t("Send or remove what is in the box now, and then edit this."));
   }
-  if (written.file && message.preparation && message.preparation !== "photo") originals.add(written.file);
   const draft = {
     text: [written.text, since?.text].filter(Boolean).join("\n"),
     file: written.file ?? since?.file,
-    urgent: message.urgent || !!since?.urgent,
+    urgent: written.urgent || !!since?.urgent,
     replaces: written.replaces ?? since?.replaces,
     reply: written.reply ?? since?.reply,
   };
   if (key === open?.key) showDraft(draft);
   else drafts.set(key, draft);
-  leaving.delete(message);
   showComposer(open, mayWrite);
-  showUnqueued();
+}
+
+/**
+ * Puts a message that was cancelled back into the box.
+ * @param {import("./api.js").Entry} entry
+ */
+export async function writeAgain({ row, urgent, file }) {
+  const key = open?.key ?? "";
+  const data = file && (await fileOf(row));
+  const attached = file && data ? new File([data], file.name, { type: data.type }) : undefined;
+  // It has been prepared once.
+  if (attached) originals.add(attached);
+  putInBox(key, { text: (await call("GetLine", { row })).text, file: attached, urgent });
+  keepDraft(key);
 }
 
 /** @param {Unqueued} message */
 async function discard(message) {
+  // What is too damaged to read can still be discarded.
+  const draft = await draftFrom(message).catch(() => undefined);
   if (!leaving.delete(message)) await call("Discard", { id: message.id });
   showUnqueued();
+  if (draft) offerUndo(message.key, { ...draft, replaces: undefined });
+}
+
+/**
+ * @param {string} [key] None takes the offer back, and forgets the message.
+ * @param {Draft} [draft]
+ */
+function offerUndo(key, draft) {
+  clearTimeout(undoTimer);
+  find("p", "discarded").hidden = !draft;
+  find("button", "undo").onclick = attempt(() => {
+    if (!key || !draft) return;
+    putInBox(key, draft);
+    keepDraft(key);
+    offerUndo();
+  });
+  if (draft) undoTimer = setTimeout(offerUndo, UNDO_MILLISECONDS);
 }
 
 /** @param {Draft} [draft] */

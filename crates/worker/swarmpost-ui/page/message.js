@@ -2,7 +2,7 @@
 
 import { call, fileOf } from "./api.js";
 import { openChange } from "./change.js";
-import { replyTo } from "./composer.js";
+import { replyTo, writeAgain } from "./composer.js";
 import { fromCore, postWords } from "./core-words.js";
 import { ask, attempt, make } from "./dom.js";
 import { because, isolated, nameOr, period, size, time } from "./format.js";
@@ -17,6 +17,8 @@ import { fileTitle, isVoice, playButton } from "./voice.js";
 
 /** @import { Attachment, Entry } from "./api.js" */
 
+/** The core's reason for a file that another of the worker's devices has. Nothing is lost. */
+const ELSEWHERE = /^it is not on this device;/;
 const STATES = {
   received: t("From another of your devices"),
   queued: t("Queued"),
@@ -69,6 +71,7 @@ export function drawMessage(entry, where, goTo) {
   const isWrong = receipt ? receipt === "expired" : state === "refused";
   // A reply to a roll call would pass for an answer, and reach no board.
   const mayReply = mayWrite && !entry.is_order && !entry.superseded && state !== "cancelled";
+  const mayRewrite = mayWrite && state === "cancelled" && !entry.is_order && (!!text || !!file);
   const mayResend = entry.may_resend || (resend === "failed" && file?.state !== "deleted" && !entry.superseded);
   /**
    * @param {string} name
@@ -105,6 +108,7 @@ export function drawMessage(entry, where, goTo) {
       !!entry.disappears_after && ` · ${t("Disappears after {period}", { period: period(entry.disappears_after) })}`,
       mine && make("span", { className: isWrong ? "danger" : "" }, ` · ${label}`),
       !mine && !!receipt && ` · ${t("You said “Got it”")}`,
+      mayRewrite && make("button", { onclick: attempt(() => writeAgain(entry)) }, t("Write it again")),
       mayResend && make("button", { onclick: attempt(() => call("Resend", { row })) }, t("Send again")),
       make(
         "span",
@@ -167,6 +171,8 @@ function drawFile(entry, { name, bytes, done_bytes, state, expires_at, reason, m
     if (expires_at) box.append(make("p", { className: "warning" }, t("Expires {time}", { time: time(expires_at) })));
   } else if (state === "deleted") {
     box.append(...title, make("p", {}, t("Deleted from this device")));
+  } else if (ELSEWHERE.test(reason ?? "")) {
+    box.append(...title, make("p", {}, t("Not on this device. A backup from one that has it brings it.")));
   } else {
     const gone = because(t("No longer available"), fromCore(reason ?? ""));
     const why = t("{gone}. Ask for it to be sent again.", { gone });
