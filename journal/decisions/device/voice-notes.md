@@ -14,6 +14,8 @@ These are 15 s of synthetic speech from Chromium 156's recorder, asked for 8 kbi
 
 A variable rate saves 8%, and makes the size depend on what is said. The rate is constant. At 8 kbit/s, 30 s would be 33.6 kB, just over one part and so padded to 41 kB. At 7.5 kbit/s they fit one part.
 
+Firefox ignores the request for a constant rate, and makes packets of 20 ms. From its fake microphone, 30 s took 42 kB as WebM and 30 kB as Ogg, so Ogg is asked for first. Chromium cannot record Ogg.
+
 ## Marking and padding
 
 | Option | Why or why not |
