@@ -1,7 +1,8 @@
 // What the core may say on the page, for `core-words.js`. The first that fits counts.
 // A last "…" stands for what the page leaves out, such as advice to run a command. A pair has the core's words, and the page's.
 
-const FULL = "this device cannot store anything, and may be full. Free some room, but do not clear the browser’s data";
+const FULL =
+  "this device cannot write to its disk, which may be full. Free some room, but do not clear the browser’s data";
 const BEHIND = "this device must first catch up with the network; try again once it is connected";
 
 /** @type {(string | [string, string])[]} */
