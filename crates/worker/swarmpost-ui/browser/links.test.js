@@ -86,11 +86,15 @@ test("eight short outages in a row lose, repeat and reorder nothing, and nothing
     await write(text);
     await message(text).waitFor();
     await setTimeout(2000);
-    assert.doesNotMatch(await message(text).innerText(), /Saved/);
+    assert.doesNotMatch(await message(text).innerText(), /Saved|Delivered/);
     world.tune(me.home, {});
     await setTimeout(1500);
   }
-  for (const text of numbered(8, "Answer")) await message(text).getByText("Saved").waitFor();
+  // Her readings carry receipts.
+  for (const text of numbered(8, "Answer"))
+    await message(text)
+      .getByText(/Saved|Delivered/)
+      .waitFor();
   await message("Reading 8.").waitFor();
   await page.locator("#link", { hasText: "Connected" }).waitFor();
   await screenshot("outages");
