@@ -55,3 +55,15 @@ A snapshot "as of the oldest live entry" would need each mailbox's counters at t
 scan of every segment before it is deleted. It holds today's counts of items gone instead. Those only rise, and each entry carries its
 own number, so a member that replays the log over the snapshot skips what is already counted and ends in the same state.
 (`a_member_that_joins_between_the_two_lanes_expiries_counts_alike`)
+
+## Many retentions in a row
+The aim was disk and memory flat within 10% over 28 days, sped up. `swarmpost-lab cost expiry` ran twice on real processes of `a64002da`, on a very busy machine. Each retention stands for 14 days, but holds a fortieth of a full member's messages or less.
+
+| one member, from the fifth retention on | 12 retentions of 60 s, 400 sends a second of 4,000 bytes | 24 of 30 s, 2,000 a second of 600 bytes |
+|---|---|---|
+| most disk in each retention, MB | 306 to 324 | 181 to 210 |
+| memory at each one's end, MB | 64 to 94 | 66 to 94 |
+
+The disk is flat. Memory is **not within 10%**: it climbs for several retentions and falls back, probably with the index's batches and merges. Both runs peaked at 94 MB, but its troughs rose, from 64 to 71 and from 59 to 76, so a slow leak is not ruled out.
+In the second run the machine stalled for two retentions, which the table leaves out. Memory was then 123 MB, sends were refused, and so the run ended without its audit.
+Steady expiry at 27 GB has not been run. The same mailboxes were used throughout, so the 90 bytes that [each new mailbox keeps for good](../../bugs/K32-one-device-passes-for-many.md) did not show. For 60,000 workers those are 18 kB a member.
