@@ -1,7 +1,7 @@
 """Runs scenarios/shared-disk.toml, and prints the waits of calm sends and of sends during refills, and the rates of refills and scrubs.
 
 Usage: shared-disk.py LAB SCENARIO FOLDER [--fast] [--backlog N]. With --fast it refills one member of one swarm, on the machine's own disk.
-Each run draws a new seed, unless SEED is set. With --unchecked it ends the lab 30 s after the load, and so before its checks.
+Each run draws a new seed, unless SEED is set.
 """
 
 import json
@@ -73,7 +73,9 @@ while (now := time.time()) < ended:
             filling[node] = (now, sizes[node])
         elif node in filling and size >= 0.97 * filling[node][1]:  # A copy has fewer records of state.
             refills.append((filling.pop(node)[0], now, size))
-        if node in filling and size >= 0.2 * filling[node][1]:
+        if size < sizes.get(node, 0):  # The wipe is still deleting.
+            marks.pop(node, None)
+        elif node in filling and size >= 0.2 * filling[node][1]:
             marks.setdefault(node, (now, size))
         elif node in marks:
             start, held = marks.pop(node)
@@ -81,13 +83,10 @@ while (now := time.time()) < ended:
         sizes[node] = size
     time.sleep(0.05)
 refills += [(start, ended, sizes[node]) for node, (start, _) in filling.items()]
-if "--unchecked" in sys.argv:
-    reader.join(30)
-    lab.terminate()
 reader.join()
 if lab.wait():
     print(rest[0][-900:])
-lines = [json.loads(line) for line in (ROOT / "run/history.jsonl").open() if line.endswith("\n") and ('"send"' in line or '"run"' in line)]
+lines = [json.loads(line) for line in (ROOT / "run/history.jsonl").open() if '"send"' in line or '"run"' in line]
 origin = next(line for line in lines if line["op"] == "run")["measure_from"]
 sends = [line for line in lines if line["op"] == "send" and not line.get("backlog") and line["bytes"] <= 1000]
 waits = [(began + one["due"] - origin, one["end"] - one["due"] if one["result"] == "acked" else float("inf")) for one in sends]
@@ -102,4 +101,4 @@ print("after their first fifth, MB/s:", *(f"{rate / 1e6:.1f}" for rate in steady
 if scrubs:
     print(f"scrubs, kB/s: least {scrubs[0]:.0f}, median {scrubs[len(scrubs) // 2]:.0f}")
 shutil.rmtree(ROOT)
-sys.exit(0 if "--unchecked" in sys.argv else lab.returncode)
+sys.exit(lab.returncode)

@@ -97,6 +97,9 @@ A refill then got 42 to 52% of its disk's time. An eighth of that is the syncs t
 The scrub's step ended with the record that passed 128 KiB, so nearly every step was two reads and waited twice. It now aims at 94 KiB, which is always one read.
 In the model that took the slowest scrub from 239 to 255 kB/s, and one refill from 7.1 to 6.5 MB/s. Letting a copy's step take 70 ms gave 7.1 back, but took the model's p99 from 108 to 176 ms, so 50 ms stays.
 
+One real run followed, with the same seed, on a machine whose load was 184 on 32 cores. Every check passed. The median scrub went from 175 to 219 kB/s, and the slowest from 102 to 161, so **every pass now ends within two days**.
+The p99 was 0.53 s when calm and 0.34 s in refills, and refills ran at 1.1 to 2.8 MB/s. Those are worse than before. Waits for a core probably explain it, since the busier spell had the shorter waits, but no run on a quiet machine has shown that.
+
 A paired run with 0.6.0 was tried again, with three labs at once on 32 cores. They starved each other, and no version printed a figure within its limit of 240 or 320 s. Run one lab at a time.
 
 ## A slow disk, or a busy one
