@@ -37,6 +37,23 @@ The counts are read off the same runs, since each change removes requests of its
 | A member searches only a large record's recent slots | 590 µs to 7 µs for each reader of a book of 60,000, in a loop over a made-up book with 82 changes. That is 23 core-seconds of one swarm for 40,000 wakers |
 | Polls have a spare route | See below |
 
+## Each class of link
+
+Fifteen copies of one home fetched 21 texts in the simulator, with and without the first two changes. The figures are seconds, as median / worst. In the revocation, only `all-staff` has a new key.
+
+| | all mail, before | after | the whole fetch, before | after |
+|---|---|---|---|---|
+| `mobile`, joined | 0.6 / 0.8 | 0.5 / 0.7 | 2.0 / 2.8 | 1.4 / 2.8 |
+| `mobile`, revoked | 0.6 / 0.8 | 0.6 / 0.8 | 1.9 / 2.6 | 2.0 / 2.7 |
+| `geo`, joined | 2.4 / 3.2 | 1.8 / 3.1 | 3.4 / 4.3 | 3.5 / 5.1 |
+| `geo`, revoked | 2.6 / 4.0 | 2.6 / 3.9 | 3.8 / 5.2 | 4.0 / 4.8 |
+| `edge`, joined | 4.7 / 5.6 | 4.8 / 5.7 | 7.0 / 7.9 | 6.7 / 9.7 |
+| `edge`, revoked | 5.0 / 7.0 | 5.1 / 7.0 | 6.8 / 8.9 | 7.2 / 8.8 |
+| `awful`, joined | 19.4 / 27.9 | 17.2 / 20.3 | 27.1 / 40.4 | 26.9 / 38.6 |
+| `awful`, revoked | 19.3 / 34.4 | 18.6 / 23.5 | 28.0 / 40.4 | 26.5 / 29.8 |
+
+A lone worker gains little time, since the same mail must still cross a new link, whose first flight has ten packets. The gain is in what a crowd costs the network.
+
 ## What was not met: a new key
 
 The target was 9 onions and two round trips, for a waking that included a revocation. A revocation changes the read key of `all-staff`, so the first fetch is signed with a key that the revoked person also has. These were weighed by reasoning.
