@@ -465,7 +465,7 @@ impl Reading {
             stream.exchange.rest(network);
         }
         let is_marks_alone = !is_front && open.has_marks;
-        let new = open.slice.take_if(|_| taken.is_some() || is_marks_alone);
+        let new = open.slice.take_if(|_| taken.is_some() || is_marks_alone || open.items > 0);
         self.is_marked |= is_marks_alone || new.is_some();
         let (position, mut open) = (open.fetch.cursor.number, Some(open));
         stream.open = open.take_if(|_| is_open);

@@ -35,7 +35,7 @@ pub(super) struct Open {
     /// The number that it was asked to start after.
     pub first: u64,
     pub has_marks: bool,
-    /// Once its marks have come. It is taken over with the next page, which vouches for its history.
+    /// Once its marks have come. It is taken over when a page has too, which vouches for its history.
     pub slice: Option<Box<Slice>>,
 }
 
