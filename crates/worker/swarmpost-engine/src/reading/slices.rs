@@ -23,6 +23,8 @@ use crate::timing::COPIES_FROM;
 /// A frame takes about this share of a second of the link. A shorter one costs more in tags than a pick gains by it.
 const FRAMES_A_SECOND: u64 = 12;
 const FRAME_KIBIBYTES: RangeInclusive<u64> = 2..=16;
+/// Groups are most of a thin link's bytes, and their urgent posts wait longer for the request than for a frame.
+const GROUP_FRAME_KIBIBYTES_MIN: u64 = 4;
 /// For a distant link that has not been timed.
 const RATE_GUESS: u64 = 50_000;
 /// A group's live mail may wait for its marks.
@@ -54,6 +56,7 @@ pub(super) fn asking_for_marks(tx: &Tx, network: &Network, stored: &Followed) ->
     let is_distant = network.read_link().is_some_and(|link| link.least_rtt >= COPIES_FROM);
     let rate = network.rates().down.unwrap_or(if is_distant { RATE_GUESS } else { u64::MAX });
     let kibibytes = (rate / FRAMES_A_SECOND / 1024).clamp(*FRAME_KIBIBYTES.start(), *FRAME_KIBIBYTES.end());
+    let kibibytes = if stored.shared { kibibytes.max(GROUP_FRAME_KIBIBYTES_MIN) } else { kibibytes };
     // A group's long backlog stays out of its subscription, so that urgent mail can pass it.
     let (count, behind_bytes) =
         if stored.shared { (MARKED_POSTS_MAX, 0) } else { (Marks::ITEMS_MAX, u32::MAX) };
