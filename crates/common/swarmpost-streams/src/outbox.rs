@@ -120,7 +120,10 @@ impl Outbox {
         let waiting = self.waiting(stream);
         (waiting.class, waiting.fed, waiting.bytes) = (class, fed, waiting.bytes + bytes.len());
         waiting.is_small &= waiting.bytes <= SMALL_BYTES_MAX;
-        if bytes.len() <= PIECE_BYTES {
+        // A whole backlog waits here, in frames that are each a few bytes over a power of two.
+        let is_held = class == Class::Backlog && bytes.len() > PUSH_BYTES_MAX;
+        let piece_bytes = if is_held { PIECE_BYTES.min(1 << bytes.len().ilog2()) } else { PIECE_BYTES };
+        if bytes.len() <= piece_bytes {
             // What is shorter than a burst's frame has been pushed, and takes what is before it along.
             if class == Class::Group && bytes.len() <= PUSH_BYTES_MAX && credit > 0 {
                 waiting.messages.iter_mut().for_each(|earlier| earlier.lead = earlier.lead.min(Lead::Push));
@@ -131,7 +134,7 @@ impl Outbox {
             let lead = if is_opening { Lead::Opening } else { Lead::None };
             return waiting.messages.push_back(Message { bytes, credit, twice: false, lead });
         }
-        let mut pieces = bytes.chunks(PIECE_BYTES).peekable();
+        let mut pieces = bytes.chunks(piece_bytes).peekable();
         while let Some(piece) = pieces.next() {
             let credit = if pieces.peek().is_none() { credit } else { 0 };
             waiting.messages.push_back(Message {
