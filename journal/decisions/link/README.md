@@ -3,6 +3,7 @@
 - [Catch-up: keeping a slow link full](catch-up.md)
 - [Newest first](newest-first.md)
 - [Urgent mail first, without telling the swarm](urgent-first.md)
+- [A backlog on a branch, and frames that the worker picks](branches.md)
 - [The first seconds of a catch-up](first-seconds.md)
 - [Live mail during a catch-up, and the tails of its first seconds](live-mail-and-tails.md)
 - [A catch-up's way up](thin-way-up.md)
@@ -25,4 +26,5 @@
 - [Compression: each message alone](compression.md)
 - [Photos: fewer pixels, a better encoder, and a preview](photos.md)
 - [Sketches: every photo legible before any is finished](sketches.md)
+- [Sketches before reports, and what was not shipped for the tails](reports-and-tails.md)
 - [How a browser reaches its guard](browser-carriers.md)

@@ -1,5 +1,7 @@
 # Urgent mail first, without telling the swarm
 
+Slices have since given way to [branches](branches.md). The marks are as described here.
+
 ## Problem
 An urgent message waited its turn in the backlog. In `homecoming-urgent`, one in the worker's own mailbox took 14 / 23 s on `geo`, 27 / 39 on `edge` and 58 / 76 on the cell.
 Nothing stored may show a swarm which mail is urgent, a fetch must not single it out, and strangers must not jump the queue.
