@@ -31,6 +31,8 @@ pub(crate) struct Fleet {
     sightings: BTreeMap<NodeId, Sighting>,
     /// The nodes whose reports this leader does not hear. See [`crate::admin::Request::Shun`].
     pub shunned: Vec<NodeId>,
+    /// When nodes last said that they were overloaded.
+    pub overloaded_at: BTreeMap<NodeId, Moment>,
     /// What guards have asked to have published.
     pub web_keys: BTreeMap<NodeId, WebKey>,
     /// When this leader first saw each node in the roster. Nothing was expected of it before.
@@ -87,6 +89,7 @@ impl Fleet {
             hindrances: HindranceNews::default(),
             silences: Silences::default(),
             shunned: Vec::new(),
+            overloaded_at: BTreeMap::new(),
             web_keys: BTreeMap::new(),
             listed_since: roster.nodes.keys().map(|&node| (node, now)).collect(),
             lost_in: BTreeMap::new(),
@@ -219,6 +222,7 @@ impl Fleet {
         self.now = now;
         self.patience = patience(roster);
         self.sightings.retain(|node, _| roster.nodes.contains_key(node));
+        self.overloaded_at.retain(|node, _| roster.nodes.contains_key(node));
         self.listed_since = roster.nodes.keys().map(|&node| (node, self.listed_since(node))).collect();
         let lost = roster.nodes.iter().filter(|(_, record)| record.state == NodeState::Lost);
         self.lost_in =

@@ -4,6 +4,7 @@
 //! See journal/decisions/storage/quiet-swarms.md.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use swarmpost_base::{HostId, NodeId, ShardId};
 use swarmpost_map::{Map, NodeState, Roster, SiteId};
@@ -16,6 +17,8 @@ use crate::state::Draft;
 const BUSY_LOAD: f64 = 150.0;
 /// Below this many, they are gathered again.
 const QUIET_LOAD: f64 = 75.0;
+/// A member that is short of CPU may be swamped by less. Its swarm then stays spread for this long.
+const OVERLOAD_MEMORY: Duration = Duration::from_mins(10);
 /// With fewer swarms, one leader's pause would make most onions late. Guards take that for a slow network, and have workers wait.
 const SWARMS_MIN: usize = 3;
 /// When a leader is lost, each of its shards needs two fsyncs on every member. More than so many would queue at the disks.
@@ -69,7 +72,10 @@ impl Draft {
                 .sum::<Option<f64>>()
                 .is_some_and(|load| load < QUIET_LOAD),
         };
+        let was_overloaded =
+            |member| fleet.overloaded_at.get(member).is_some_and(|&at| fleet.now() - at < OVERLOAD_MEMORY);
         let gathers = is_quiet
+            && !listed.iter().any(was_overloaded)
             && self.ledger.layout.swarms.len() >= SWARMS_MIN
             && shards.len() <= GATHERED_SHARDS_MAX
             && ids

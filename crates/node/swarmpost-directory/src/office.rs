@@ -65,8 +65,6 @@ pub(crate) struct Office {
     given_up: BTreeSet<NodeId>,
     /// The nodes that the signers were last asked about, and when.
     doubted: (BTreeSet<NodeId>, Moment),
-    /// When nodes last said that they were overloaded.
-    overloaded: BTreeMap<NodeId, Moment>,
 }
 
 /// One of the operator's calls.
@@ -145,7 +143,6 @@ impl Office {
             began: None,
             given_up: BTreeSet::new(),
             doubted: Default::default(),
-            overloaded: BTreeMap::new(),
         }
     }
 
@@ -228,7 +225,7 @@ impl Office {
     }
 
     pub fn note_overload(&mut self, now: Moment, node: NodeId) {
-        self.overloaded.insert(node, now);
+        self.fleet.overloaded_at.insert(node, now);
     }
 
     pub fn holds_version(&mut self, node: NodeId, version: u64) {
@@ -305,8 +302,12 @@ impl Office {
         match asked.request {
             Request::Status => answer(cx, asked.call, &self.status(cx, state).into()),
             Request::Overloaded => {
-                self.overloaded.retain(|_, at| cx.now.moment - *at < OVERLOAD_SHOWN_FOR);
-                let nodes = self.overloaded.keys().copied().collect();
+                let recent = self
+                    .fleet
+                    .overloaded_at
+                    .iter()
+                    .filter(|(_, at)| cx.now.moment - **at < OVERLOAD_SHOWN_FOR);
+                let nodes = recent.map(|(node, _)| *node).collect();
                 answer(cx, asked.call, &Answer::Good(Response::Overloaded(nodes)));
             }
             // The fleet may yet bring it a later map.

@@ -33,6 +33,17 @@ fn a_quiet_swarm_has_one_leader_until_it_is_busy_and_a_middling_load_changes_not
 }
 
 #[test]
+fn an_overloaded_leader_is_relieved_at_once_and_for_ten_minutes() {
+    let mut bench = Bench::new(18, 36);
+    bench.run(20);
+    bench.fleet.overloaded_at.insert(bench.state.network.map.shards[0].leader, bench.now);
+    for (seconds, expected) in [(1, 6), (590, 6), (10, 1)] {
+        bench.run(seconds);
+        assert_eq!(leaders(&bench), [expected, 1, 1]);
+    }
+}
+
+#[test]
 fn neither_a_restart_of_the_leader_nor_a_new_directory_leader_changes_the_map() {
     let mut bench = Bench::new(18, 36);
     bench.run(20);
