@@ -52,6 +52,9 @@ A subscription stays where its catch-up was served, and after five minutes moves
 
 A group's routine poll goes to the leader only if the group has at most 1,024 members, and the leader does not also read the device's own mailbox.
 
+`swarmpost-lab curious` passes, with three swarms of two shards. In light traffic with push, members named the author of 41 messages in 201 guesses, against 36 in 146 before. With polls, or in heavy traffic, they did no better than chance.
+A leader of a dozen shards was not tried.
+
 ## What lost, or was not built
 
 | option | why |
