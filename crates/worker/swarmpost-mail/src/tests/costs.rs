@@ -63,12 +63,14 @@ fn receipts_add_under_2_percent_to_a_backlog_of_short_texts() {
             [&away, &colleague].iter().for_each(|it| it.wall.set(WallTime(1_800_000_000_000)));
             away.write(Message::text("I leave today"));
             colleague.get(&away.heads_sent()[..usize::from(has_read)]);
-            // Three days, with three messages on each.
-            for _ in 0..9 {
+            // Three days, with three messages on each, which leave together.
+            for turn in 1..=9 {
                 let text = data_encoding::HEXLOWER
                     .encode(&swarmpost_base::testing::noise(random.random(), random.random_range(5..150)));
                 colleague.write(Message::text(text));
-                bytes += colleague.heads_sent()[0].body.len();
+                if turn % 3 == 0 {
+                    bytes += colleague.heads_sent().iter().map(|head| head.body.len()).sum::<usize>();
+                }
                 colleague.wall.set(colleague.wall.get() + std::time::Duration::from_hours(8));
             }
         }

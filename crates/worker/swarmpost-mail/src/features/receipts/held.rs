@@ -7,11 +7,12 @@ use swarmpost_base::{PublicKey, WallTime};
 use swarmpost_envelope::{RUNS_MAX, Run};
 use swarmpost_store::Record;
 
+use crate::letters::stored;
 use crate::table::{Kind, Table};
 use crate::{Result, Row, Tx};
 
 pub(super) const HELD: Table<Held> = Table::new(Kind::HeldRuns);
-/// The letter that told may expire unread. Telling in every letter would cost a backlog of short texts 3% more.
+/// The letter that told may expire unread. Telling in every letter would cost a backlog of short texts 4% more.
 const RETELLING_GAP: Duration = Duration::from_hours(24);
 /// Of the runs that have been told, so many may yet grow, or be told again.
 const TOLD_RUNS_MAX: usize = 4;
@@ -20,9 +21,9 @@ const TOLD_RUNS_MAX: usize = 4;
 pub(super) struct Held {
     /// The last to change is last. With each, whether its numbers have been used again, so that it cannot be continued.
     runs: Vec<(Run, bool)>,
-    /// A letter from before this row may have been sealed without the last change.
+    /// A letter from before this row may have left without the last change.
     next_row: i64,
-    /// The first letter that was saved with them all, and when.
+    /// The last letter that was chosen to carry them, and when.
     told: Option<(Row, WallTime)>,
 }
 
@@ -48,31 +49,34 @@ impl Held {
     }
 
     fn is_news(&self, now: WallTime) -> bool {
-        self.told.is_none_or(|(_, at)| at > now || now - at >= RETELLING_GAP)
+        self.told.is_none_or(|(by, at)| by.0 < self.next_row || at > now || now - at >= RETELLING_GAP)
     }
 }
 
 impl Tx<'_> {
     pub(super) fn note_held(&self, person: &PublicKey, letter: Run) -> Result<()> {
         let mut held = HELD.get(self, &person.0)?.unwrap_or_default();
-        if held.told.take().is_some() {
+        if let Some((by, _)) = held.told
+            && by.0 >= held.next_row
+            && self.db.outbox().get(by)?.is_none()
+        {
             held.keep_last(TOLD_RUNS_MAX);
         }
         held.add(letter);
         HELD.put(self, &person.0, &Held { next_row: self.db.messages().next_row()?.0, ..held })
     }
 
-    /// What rides in a letter that is leaving anyway. One that goes again after a loss tells again.
+    /// What rides in a letter that is leaving anyway. Beside a file they cost nothing.
     pub(crate) fn runs_to_tell(&self, row: Row, record: &Record) -> Result<Vec<Run>> {
         let held = if self.is_to_another(record) { HELD.get(self, record.mailbox.as_bytes())? } else { None };
-        let held = held.filter(|it| it.is_news(self.wall()) || it.told.is_some_and(|(by, _)| by == row));
+        let held = held.filter(|it| stored::parts(record) > 0 || it.told.is_some_and(|(by, _)| by == row));
         Ok(held.into_iter().flat_map(|it| it.runs).map(|(run, _)| run).collect())
     }
 
-    /// Hears that a letter to a person has been saved.
-    pub(super) fn note_told(&self, row: Row, person: &PublicKey) -> Result<()> {
+    /// Has a new text to a person carry the runs, if they are news. A file may take hours to leave.
+    pub(super) fn offer_carrier(&self, row: Row, person: &PublicKey) -> Result<()> {
         match HELD.get(self, &person.0)? {
-            Some(held) if row.0 >= held.next_row && held.is_news(self.wall()) => {
+            Some(held) if held.is_news(self.wall()) => {
                 HELD.put(self, &person.0, &Held { told: Some((row, self.wall())), ..held })
             }
             _ => Ok(()),

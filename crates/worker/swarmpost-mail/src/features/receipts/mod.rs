@@ -137,6 +137,14 @@ impl Feature for Hooks {
         if stored::parts(record) == 0 { tx.note_held(&record.from, run_of(record)) } else { Ok(()) }
     }
 
+    fn written(&self, tx: &Tx, row: Row, person: &PublicKey, record: &Record) -> Result<()> {
+        if tx.is_to_another(record) && stored::parts(record) == 0 {
+            tx.offer_carrier(row, person)
+        } else {
+            Ok(())
+        }
+    }
+
     fn whole(&self, tx: &Tx, row: Row) -> Result<()> {
         let record = tx.listed(row)?.record;
         if tx.is_from_another(&record) { tx.note_held(&record.from, run_of(&record)) } else { Ok(()) }
@@ -158,7 +166,6 @@ impl Feature for Hooks {
 
     fn saved(&self, tx: &Tx, row: Row) -> Result<()> {
         let Some(record) = tx.intact(row)?.filter(|it| tx.is_to_another(it)) else { return Ok(()) };
-        tx.note_told(row, &record.mailbox.0)?;
         Ok(tx.db.messages().put(row, &Record { saved_at: Some(tx.wall()), ..record })?)
     }
 
