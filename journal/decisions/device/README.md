@@ -29,3 +29,4 @@
 - [An order has versions](order-versions.md)
 - [A name is written once](a-name-is-written-once.md)
 - [Corrections, withdrawals and replies](corrections.md)
+- [Receipts](receipts.md)

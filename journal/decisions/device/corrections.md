@@ -32,3 +32,11 @@ An urgent correction would also have stayed unseen until the backlog reached its
 **A reply that carries its quote.** The quote would outlive its message's timer and withdrawal, and its sender could forge it. A reply has only the 48 bytes of a name. The cost is that a reader who lacks the message sees no quote.
 
 **A quote that follows corrections.** "Agreed" under NORTH would then stand under SOUTH. A reply names the version that its author saw, and its quote says that this no longer stands.
+
+## What a second tester found
+
+- Moving posts to another group gave a post a new ID, and left its correction naming the old one (N4480).
+- A thief's correction did not count, but its line still said what it revised, so a program would have obeyed it (N4481). It is now a plain message.
+- Withdrawing an unsent alert only cancelled it, and its feed's next repeat sent it (N4483). The device now notes the withdrawal.
+
+[Receipts](receipts.md#cpu-time-in-a-store-of-100000-messages) has the CPU times of all of these.

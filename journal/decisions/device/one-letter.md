@@ -55,3 +55,20 @@ The colleague is told at once instead, and the change is shown as unconfirmed un
 
 A search went by rows, and a backup that is added to a device in use takes the latest rows. It now walks a new index of the order of display, and loads each segment's candidates when it first meets one of its rows.
 Gathering all candidates and sorting them would have made a common word cost as much as a rare one. The cost is one more index entry for each message, and a walk of that index for a rare word. We have not timed it.
+
+## How many files a kind touches
+
+The target was about five. These are product files in the envelope, mail and core crates, without tests.
+
+| Addition | Files | Which |
+|---|---|---|
+| replies | 5 | its module, the list of modules, the line, an error, a request |
+| corrections and withdrawals, two kinds | **22** | 8 for the kinds themselves; 4 to reach backups and repairs; 5 where superseded words must not count, such as search; 5 for what they share with others |
+
+Taking in, sending, custody, timers, copies and the feed needed no line for either. The commands took 3 and 7 more files, and Python 3.
+
+Receipts then needed the same edits for backups. So `Feature` gained `carried`, `take_carried` and `mended`, and a feature's state now reaches a backup or a new device with no edit there.
+A kind with state of its own would now touch eight files, of which three take one line: the table of kinds, its module, two lists, its table's number, the line, an error and a request. That is still more than five.
+
+Two points of the review stay as they were, for the reasons under "Options that lost". Answers to roll calls do not use the outbox. They leave as a `Job`, by the one queue that the engine's `keeper.rs` keeps for all requests that are not letters. A letter's flags are the typed `Note`, and no row.
+The queue of letters that may wait has been deleted, since [receipts](receipts.md) did not need it.

@@ -83,6 +83,7 @@ fn what_a_thief_has_changed_stands_again_and_what_its_author_changed_before_does
         org.settle(&[zoe]);
         assert_eq!(org.standing(zoe, his), ["south"], "{is_post} {is_revoked}");
         assert!(is_post || org.lines(zoe, his).last().unwrap().doubt.is_some());
+        assert!(org.lines(zoe, his).iter().all(|line| line.doubt.is_none() || line.revises.is_none()));
     }
 }
 
@@ -202,4 +203,19 @@ fn mail_that_has_expired_unread_is_named_by_the_networks_retention_and_goes_agai
     org.write(zoe, his, "leaving");
     org.try_sync(amina);
     assert_eq!(org.receipts(amina, hers), [Some(Delivered)]);
+}
+
+#[test]
+fn a_correction_and_a_reply_follow_their_post_to_another_group() {
+    let (mut org, [amina]) = Org::of(4480, 1);
+    let team = org.key(amina, TEAM);
+    let write = |tx: &Tx| {
+        let (row, other) = (tx.post(&team, Message::text("north"), None)?, tx.create_group("other")?);
+        let about = Some(tx.reply_to(&team, tx.correct(row, "south")?)?);
+        tx.post(&team, Message { about, ..Message::text("at dawn") }, None)?;
+        tx.move_posts(&team, &other).map(|_| other)
+    };
+    let other = org.act(amina, write);
+    assert_eq!(org.standing(amina, other), ["south", "at dawn"]);
+    assert_eq!(org.lines(amina, other)[2].reply_to.as_ref().unwrap().text, "south");
 }

@@ -106,15 +106,15 @@ impl Subject {
     /// The revision that stands. One whose author is still being checked counts, since old words must not pass for current.
     fn standing(&self, tx: &Tx) -> Result<Option<Revision>> {
         for revision in self.all(tx)?.into_iter().rev() {
-            if !matches!(
-                revision.letter.doubt(tx, &self.first.author)?,
-                Some(Doubt::Revoked | Doubt::SignedOut)
-            ) && !self.was_never_sent(tx, revision)?
-            {
+            if !self.is_thiefs(tx, revision)? && !self.was_never_sent(tx, revision)? {
                 return Ok(Some(revision));
             }
         }
         Ok(None)
+    }
+
+    fn is_thiefs(&self, tx: &Tx, revision: Revision) -> Result<bool> {
+        Ok(matches!(revision.letter.doubt(tx, &self.first.author)?, Some(Doubt::Revoked | Doubt::SignedOut)))
     }
 
     fn was_never_sent(&self, tx: &Tx, revision: Revision) -> Result<bool> {
@@ -174,14 +174,17 @@ impl Subject {
 
     fn withdraw(&self, tx: &Tx) -> Result<Row> {
         if let Some(last) = self.standing(tx)?.filter(|last| last.is_withdrawal) {
-            return self.row(tx, last.letter.id)?.ok_or(InputError::Withdrawn.into());
+            let id = if last.letter == Witness::NOBODY { self.first.id } else { last.letter.id };
+            return self.row(tx, id)?.ok_or(InputError::Withdrawn.into());
         }
         for entry in self.entries(tx)? {
             tx.cancel(entry.row)?;
         }
         match self.row(tx, self.first.id)? {
-            // Nobody can have had it.
-            Some(row) if tx.entry(row)?.state == State::Cancelled && self.standing(tx)?.is_none() => Ok(row),
+            // Nobody can have had it. This device still notes the withdrawal, or a feed's repeat would send it.
+            Some(row) if tx.entry(row)?.state == State::Cancelled && self.standing(tx)?.is_none() => self
+                .add(tx, Revision { is_withdrawal: true, version: 0, letter: Witness::NOBODY })
+                .map(|()| row),
             _ => self.revise(tx, Kind::Withdrawal, &Packed::new(&Message::default())?),
         }
     }
@@ -271,7 +274,7 @@ impl Tx<'_> {
     /// Says what a line revises, and takes from it what no longer stands.
     pub(crate) fn mark_revisions(&self, entry: &Entry, line: &mut Line) -> Result<()> {
         let version @ Version(subject, own) = &self.version_of(entry)?;
-        if own.is_some() {
+        if own.map(|own| subject.is_thiefs(self, own)).transpose()? == Some(false) {
             let id =
                 subject.label.clone().unwrap_or_else(|| data_encoding::HEXLOWER.encode(&subject.first.id.0));
             line.revises = Some(Revised { id, row: subject.row(self, subject.first.id)? });

@@ -16,6 +16,9 @@ pub(crate) struct Witness {
 }
 
 impl Witness {
+    /// For what the worker has decided without a letter.
+    pub const NOBODY: Self = Self { id: MessageId([0; 16]), saved_at: None };
+
     pub fn of(record: &Record) -> Self {
         Self {
             id: record.id,

@@ -247,11 +247,15 @@ impl Tx<'_> {
         }
         // Nothing would undo a thief's timer once it had moved.
         self.timers().undo_forged()?;
+        let mut names = std::collections::BTreeMap::new();
         let move_one = |row| {
             let record = self.listed(row)?.record;
             let compress = matches!(record.body, swarmpost_store::Body::Chat { compress: true, .. });
             let timer = self.timers().of(row, record.id)?;
             let mut message = self.content(row)?;
+            // A correction or a reply follows its post, which gets a new ID.
+            message.about =
+                message.about.map(|about| *names.get(&(about.author, about.id)).unwrap_or(&about));
             let packed = swarmpost_envelope::Packed::with_compression(&message, compress)?;
             self.cancel(row)?;
             let moved = match self.post_packed(to, packed, message.label.take().as_deref()) {
@@ -260,6 +264,7 @@ impl Tx<'_> {
                     .post_packed(to, swarmpost_envelope::Packed::with_compression(&message, compress)?, None),
                 moved => moved,
             }?;
+            names.insert((Address(record.from), record.id), self.entry(moved)?.reference());
             timer.map_or(Ok(()), |seconds| self.timers().limit(moved, seconds)).map(|()| moved)
         };
         self.db.outbox().never_saved_for(&MailboxId(*from))?.into_iter().map(move_one).collect()

@@ -182,3 +182,14 @@ fn under_random_losses_and_orders_delivered_means_stored_and_is_seldom_missed() 
     println!("{confirmed_count} of {stored_count}");
     assert!(confirmed_count * 10 >= stored_count * 9, "{confirmed_count} of {stored_count}");
 }
+
+#[test]
+fn a_cancelled_message_is_not_delivered_though_a_copy_of_the_home_has_used_its_number() {
+    let (author, copy, reader) = (author(), author(), reader());
+    reader.get(&author.tell("1"));
+    copy.pass_days(1);
+    copy.with(|tx| tx.cancel(tx.post(&reader_key(), Message::text("1 again"), None)?));
+    reader.get(&copy.tell("2"));
+    copy.get(&reader.tell("thanks"));
+    assert_eq!(copy.receipts(), [None, Some(Delivered)]);
+}

@@ -228,3 +228,14 @@ fn a_correction_lasts_no_longer_than_its_message_and_has_a_limit() {
     let correction = reader.lines().remove(1);
     assert!(correction.text == longest && correction.disappears_after == Some(60));
 }
+
+#[test]
+fn an_alert_that_is_withdrawn_before_it_leaves_does_not_go_when_its_feed_repeats_it() {
+    let author = author();
+    let alert = |tx: &Tx| {
+        tx.post_or_correct(&reader_key(), swarmpost_envelope::Packed::new(&Message::text("go"))?, "x")
+    };
+    let row = author.with(alert);
+    assert_eq!([(); 2].map(|()| author.with(|tx| tx.withdraw(row))), [row; 2]);
+    assert!(matches!(author.input_error(alert), InputError::Withdrawn) && author.heads_sent().is_empty());
+}

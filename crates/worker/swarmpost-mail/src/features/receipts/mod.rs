@@ -65,7 +65,8 @@ impl Tx<'_> {
             line.receipt = Some(Receipt::Acknowledged);
         } else if !entry.outgoing {
             line.may_acknowledge = line.urgent && !line.request;
-        } else if self.has_confirmed(person, |run| run.covers(letter))? {
+        } else if entry.state == State::Saved && self.has_confirmed(person, |run| run.covers(letter))? {
+            // One that is not saved may only share its number with a letter from a copy of this home.
             line.receipt = Some(Receipt::Delivered);
         } else if !line.superseded
             && self.has_expired(entry)?

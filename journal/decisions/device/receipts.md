@@ -1,0 +1,57 @@
+# Receipts
+
+## The problem, and how we knew
+
+In a trial of 0.6.0 an urgent message expired unread, and its sender still saw "saved". The usual cure is a receipt for each message. In a model, an observer of saving times named a correspondent among 60,000 after five prompt receipts, and mostly after twenty delayed ones. So no device may send because mail has arrived.
+
+## What we built
+
+A letter that goes anyway carries runs of the correspondent's sequence numbers. Only "Got it" is a letter of its own. The sender keeps each run with the ID and time of the letter that brought it, and judges that letter's author when a line is read.
+
+| Which letters carry the runs | Bytes added to a backlog of short texts |
+|---|---|
+| every one, as first planned | 4.1% |
+| one after each change, and one a day | **1.3%** |
+
+That is the worst backlog: 360 direct texts of 104,512 bytes, three a day from each of 40 colleagues who all have something to confirm (`tests/costs.rs`). It counts heads alone. Posts and files only lower the share.
+
+| Runs that are told again | Stored messages that were confirmed |
+|---|---|
+| two | 313 of 353 |
+| **four** | 353 of 353 |
+
+That is over eight seeds in which mail is reordered, a ninth of it expires, half of the answers do, and the reader is restored (`tests/receipts.rs`). No message was confirmed that had not been stored.
+
+## CPU time in a store of 100,000 messages
+
+Three runs, in memory, in the tests' optimized profile, on a machine at a load of 50 to 260. Two more runs left out the hooks of receipts and corrections. `cargo test -p swarmpost-mail --lib cpu_time -- --ignored --nocapture` repeats it.
+
+| Work | Now | Without the hooks |
+|---|---|---|
+| queue a text | 94 to 137 µs | 93 to 180 µs |
+| correct; withdraw | 190 to 298 µs; 217 to 346 µs | |
+| reply; "Got it" | 360 to 373 µs; 291 to 331 µs | |
+| take in a direct letter | 177 to 214 µs | 183 to 198 µs |
+| queue, seal and save one | 522 to 556 µs | 496 to 541 µs |
+| list 99 plain lines | 3.1 to 4.8 ms | 2.5 to 3.5 ms |
+| list 99 that are delivered | 5.4 to 5.8 ms | 2.4 to 2.9 ms |
+| list 99 urgent replies to corrected messages | 12 to 15 ms | 5.9 to 8.4 ms |
+
+## Options that lost
+
+**A list of IDs.** It needs no care about numbers that are used twice. But a letter's size would show how many messages it answers, and 2,000 would not fit a head.
+
+**A hidden letter that waits for the next one.** The one letter had a queue for these riders. Each costs a whole head, where a run takes about 12 bytes. We deleted the queue.
+
+**Confirming a head.** In low-data mode "Delivered" would have stood under a file or a long text that then expired. Only whole letters count, so a held file breaks a run.
+
+**The retention from the map.** A worker's map lacks it. A device takes it from the pages that it reads, so one that gets no mail assumes 14 days.
+
+**Receipts for an admin's post.** We did not build them. A roll call has them, with a board.
+
+## Wrong guesses
+
+- At first every letter carried the runs until one had been saved. A batch that is written offline is sealed before that, so it paid the whole 4%. The letter is now chosen when it is written.
+- We expected a run's latest time to guard fully against a home that has gone back to a copy. The old second letter and the new third still make one run, which covers the new second ([N4482](../../../docs/known-issues.md)).
+  Only a saved message now counts as delivered. One that was saved and never arrived is still miscounted. Closing that needs each letter to name the one before it, at a cost to all mail.
+- In five languages "Reply" is the word for answering a roll call. A reply reaches no board, so an order has no such button.
