@@ -38,6 +38,9 @@ A picked page is shown and then forgotten, until its turn comes. Slices were kep
 | everything | 18.4 / 24.3 | 18.2 / 24.6 | 40.8 / 53.0 | 40.3 / 52.1 | 71.5 / 102 | 71.8 / **109** |
 | onions, and kB up, at the median | 47; 63 | 20; 48 | 60; 81 | 32; 66 | 96; 108 | 76; 96 |
 
+The cell's two worse figures were run again on seeds 3008 to 3015. The newest 50 went from 6.8 / 21.3 to 7.0 / 18.7, so that p99 was chance. Everything went from 79.5 / 103 to 80.2 / 104.
+Its p90 rose on both sets of seeds, from 90 to 95 and from 92.5 to 95.5, though no more bytes came. The cause was not found.
+
 `homecoming-text` has no urgent mail, and its times are unchanged: everything took 20.7 / 26.2 and now 20.6 / 26.4 on `geo`, 43.4 / 53.3 and 44.0 / 52.1 on `edge`, and 57.0 / 76.0 and 56.7 / 74.5 on the cell.
 In `homecoming-real`, text and previews went from 22.1 / 29.2 to 21.7 / 26.6 on `geo`, and from 18.3 / 27.5 to 18.5 / 24.9 on `edge`. Both ran on seeds 2000 to 2007, before the last row of the next table.
 
