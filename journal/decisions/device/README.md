@@ -6,6 +6,8 @@
 - [Python: a wheel around the program](python.md)
 - [The worker's store](client-store.md)
 - [The web app: one page, and the core in a browser](web-app.md)
+- [The web app's first load: compile for the compressor](web-app-size.md)
+- [The web app's catch-up: what a page cannot see](web-app-catch-up.md)
 - [Reshaping the client](client-reshape.md)
 - [One owner for a home](one-owner.md)
 - [One feed of news, and tokens](feed.md)

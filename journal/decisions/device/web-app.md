@@ -59,7 +59,7 @@ Devices, search and roll calls then brought it to 1.65 MB. [A patch](../../exper
 | `wasm-opt -Oz` without inlining and three merging passes, beside that sorting. With them it loses 2,000 | 15,000 |
 | Names without their generic types, for that sorting | 1,700 |
 
-It is not used. It still misses, costs every panic's message, needs unstable flags and two more tools, and the suite has not run on it. SQLite without its date functions did not link.
+It was not used then, and [most of it is now](web-app-size.md). It still missed, cost every panic's message, needed unstable flags and two more tools, and the suite had not run on it. SQLite without its date functions did not link.
 
 ## Speed
 
@@ -73,7 +73,7 @@ A first script timed "the newest 50" by the order of writing. Texts overtake fil
 No run had a quiet machine. Two later ones on `geo`, at loads of 200 to 350, had the newest 50 after 6.5 and 5.5 s against 2.5 and 2.2, and the overview after 31 and 35 s against 26 and 28.
 
 Opening 100,000 messages has no one cause. Of 3.7 s, slowed four times, the page's modules and the turn took 1.1, the worker and its wasm 0.6, the files and first step 0.8, and the list of 270 conversations 1.0. That list's 1,300 reads take 5 ms.
-[Loading the core beside the page](../../experiments/web-app-early-core.patch) gave medians of 2.3 s against 2.5, and slowed, 8.6 against 8.1, at a load of 320. That shows nothing, so it is not used.
+[Loading the core beside the page](../../experiments/web-app-early-core.patch) gave medians of 2.3 s against 2.5, and slowed, 8.6 against 8.1, at a load of 320. That showed nothing. It is [now used](web-app-catch-up.md), for the sake of an early dial.
 
 ## Left undone
 - No background sync: a service worker has no synchronous files.

@@ -2,6 +2,11 @@
 // from inside a call.
 
 /** @typedef {(what: string, stream?: number, bytes?: Uint8Array) => void} Tell */
+/**
+ * @typedef {object} LastGuard Keeps the read guard, so that the next start can dial it before the program has loaded.
+ * @property {(url: string, hashes: ArrayBuffer[]) => {transport: WebTransport, took: Promise<number>} | undefined} claim
+ * @property {(url: string, hashes: ArrayBuffer[]) => void} keep
+ */
 
 const NOTHING = new Uint8Array();
 /** Begins a probe or its answer. A number follows, since the guard repeats each answer on its packets of data. */
@@ -17,6 +22,8 @@ export class Lines {
   /** @type {ReturnType<typeof setTimeout> | undefined} */
   #timer;
   #isTickDue = false;
+  /** @type {LastGuard | undefined} */
+  #lastGuard;
 
   /**
    * @param {MessagePort} port
@@ -31,9 +38,14 @@ export class Lines {
     };
   }
 
+  /** @param {LastGuard} lastGuard */
+  useLastGuard(lastGuard) {
+    this.#lastGuard = lastGuard;
+  }
+
   /**
    * @param {number} line
-   * @param {"session" | "channel" | "return" | "knock" | "ring"} way
+   * @param {"session" | "reading" | "channel" | "return" | "knock" | "ring"} way
    * @param {string} host
    * @param {number} port
    * @param {Uint8Array<ArrayBuffer>} all The certificates, end to end.
@@ -46,8 +58,8 @@ export class Lines {
     const url = `https://${host.includes(":") ? `[${host}]` : host}:${port}/`;
     this.#lines.set(
       line,
-      way === "session"
-        ? new Session(url, hashes, this.#teller(line))
+      way === "session" || way === "reading"
+        ? new Session(url, hashes, this.#teller(line), way === "reading" ? this.#lastGuard : undefined)
         : new Channel(this.#port, line, { host, port, way }, hashes),
     );
   }
@@ -172,28 +184,34 @@ class Session {
    * @param {string} url
    * @param {Promise<ArrayBuffer[]>} hashes
    * @param {Tell} tell
+   * @param {LastGuard} [lastGuard]
    */
-  constructor(url, hashes, tell) {
+  constructor(url, hashes, tell, lastGuard) {
     this.#tell = tell;
     const closed = () => tell("closed");
-    this.#run(url, hashes).then(closed, closed);
+    this.#run(url, hashes, lastGuard).then(closed, closed);
   }
 
   /**
    * @param {string} url
-   * @param {Promise<ArrayBuffer[]>} hashes
+   * @param {Promise<ArrayBuffer[]>} hashing
+   * @param {LastGuard} [lastGuard]
    */
-  async #run(url, hashes) {
-    const serverCertificateHashes = (await hashes).map((value) => ({ algorithm: "sha-256", value }));
+  async #run(url, hashing, lastGuard) {
+    const hashes = await hashing;
+    const serverCertificateHashes = hashes.map((value) => ({ algorithm: "sha-256", value }));
     if (this.#isClosed) return;
-    const transport = (this.#transport = new WebTransport(url, { serverCertificateHashes }));
+    const ahead = lastGuard?.claim(url, hashes);
+    const transport = (this.#transport = ahead?.transport ?? new WebTransport(url, { serverCertificateHashes }));
     transport.closed.catch(() => {});
     await transport.ready;
     const datagrams = /** @type {WebTransportDatagramDuplexStream & {createWritable(): WritableStream}} */ (
       transport.datagrams
     );
     this.#probes = (datagrams.writable ?? datagrams.createWritable()).getWriter();
+    if (ahead) this.#tell("took", await ahead.took);
     this.#tell("up");
+    lastGuard?.keep(url, hashes);
     let lastAnswer = 0;
     const told = (/** @type {Uint8Array} */ [kind, number = 0]) => {
       const isEcho = kind === PROBE && (number === 0 || number !== lastAnswer);

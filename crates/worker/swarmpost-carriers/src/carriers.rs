@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::rc::{Rc, Weak};
+use std::time::Duration;
 
 use swarmpost_base::{Moment, PublicKey, WallTime};
 use swarmpost_engine::{Engine, Input, Output};
@@ -21,6 +22,8 @@ extern "C" {
 
     #[wasm_bindgen(constructor)]
     fn new(rtc_port: JsValue, tell: &Listener) -> Lines;
+    #[wasm_bindgen(method, js_name = useLastGuard)]
+    fn use_last_guard(this: &Lines, last_guard: JsValue);
     #[wasm_bindgen(method)]
     fn connect(this: &Lines, line: LineId, way: &str, host: String, port: u16, all: &[u8], count: usize);
     #[wasm_bindgen(method)]
@@ -112,6 +115,11 @@ impl Carriers {
         self.0.links.borrow_mut().close_all()
     }
 
+    /// Takes what keeps the read guard for the next start, and may have dialled it already. See `lines.js`.
+    pub fn use_last_guard(&self, last_guard: JsValue) {
+        self.0.lines.use_last_guard(last_guard);
+    }
+
     /// See [`Links::pace`].
     pub fn pace(&self) -> Option<Pace> {
         self.0.links.borrow().pace
@@ -134,8 +142,9 @@ impl Shared {
         let (orders, next) = self.links.borrow_mut().orders(now, wall());
         for (line, order) in orders {
             match order {
-                Order::Connect { way, address, certificates, is_returning } => {
+                Order::Connect { way, address, certificates, is_returning, is_reading } => {
                     let way = match way {
+                        Way::WebTransport if is_reading => "reading",
                         Way::WebTransport => "session",
                         Way::WebRtc if is_returning => "return",
                         Way::WebRtc => "channel",
@@ -178,6 +187,7 @@ fn now() -> Moment {
 fn news(what: &str, stream: u64, bytes: Vec<u8>) -> Option<News> {
     Some(match what {
         "heard" => News::Heard,
+        "took" => News::Took(Duration::from_millis(stream)),
         "up" => News::Up,
         "data" => News::Data(stream, bytes.into()),
         "end" => News::End(stream),

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use p256::elliptic_curve::sec1::ToSec1Point;
 use swarmpost_base::{Moment, WallTime};
-use swarmpost_map::WebKey;
+use swarmpost_map::{Duty, WebKey};
 use swarmpost_streams::certificate::{Point, TIMELESS_DAY, certificate, day_at, days_valid_on};
 use swarmpost_wire::link::Hello;
 
@@ -119,8 +119,8 @@ impl Dial {
             Way::WebRtc => TIMELESS_DAY..=TIMELESS_DAY,
         };
         let certificates = days.map(|day| certificate(&self.key, day)).collect();
-        let is_returning = self.hello.is_returning;
-        let line = orders.begin(Order::Connect { way, address, certificates, is_returning });
+        let (is_returning, is_reading) = (self.hello.is_returning, self.hello.duty == Duty::Read);
+        let line = orders.begin(Order::Connect { way, address, certificates, is_returning, is_reading });
         self.tries.push(Try {
             line,
             way,

@@ -1,6 +1,7 @@
 //! What passes between the links and the browser. A line is one connection, or one try at one.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use bytes::Bytes;
 
@@ -29,6 +30,8 @@ pub enum Order {
         certificates: Vec<Vec<u8>>,
         /// Whether to pass a crowded guard's line, which only WebRTC can ask before its handshake.
         is_returning: bool,
+        /// Whether it is to a read guard, which a page may have dialled while it started.
+        is_reading: bool,
     },
     /// Asks for a [`News::Heard`]: as of a STUN server by UDP, or by beginning as WebRTC does by TCP.
     Knock {
@@ -63,6 +66,8 @@ pub enum Order {
 pub enum News {
     /// Something came that means no more than that.
     Heard,
+    /// The line had been dialled ahead, and its handshake took this long. [`News::Up`] follows at once.
+    Took(Duration),
     /// The guard has proved its key.
     Up,
     /// A stream's next bytes.

@@ -136,7 +136,14 @@ impl Links {
                 link.state = State::Up(Session::new(wire, dial.hello.clone(), dial.map_start.clone()));
                 (link.obstacle, self.last_way) = (Obstacle::HungUp, Some(way));
             }
-            State::Dialling(dial) => dial.tries.iter_mut().for_each(|it| it.is_heard |= it.line == line),
+            State::Dialling(dial) => {
+                for it in dial.tries.iter_mut().filter(|it| it.line == line) {
+                    it.is_heard = true;
+                    if let News::Took(time) = news {
+                        it.began = Moment(now.0.saturating_sub(time.as_micros() as u64));
+                    }
+                }
+            }
             State::Up(session) => {
                 if let (News::Data(_, bytes), Some(rtt)) = (&news, session.wire.least_rtt()) {
                     self.pace = link.meter.note(now, bytes.len(), rtt).or(self.pace);

@@ -242,3 +242,13 @@ fn a_guard_is_told_the_rate_of_the_last_download_if_the_link_seems_the_same() {
     };
     assert_eq!([1000, 1400, 2000].map(rate_told), [None, Some(48 << 10), None]);
 }
+
+#[test]
+fn a_session_that_was_dialled_ahead_has_the_round_trip_of_its_own_handshake() {
+    let mut links = Links::default();
+    dial(&mut links, at(5), 1);
+    orders(&mut links, at(5));
+    links.hear(at(5), 1, News::Took(Duration::from_secs(2)));
+    links.hear(at(5), 1, News::Up);
+    assert!(matches!(links.inputs(at(5))[0].1, Input::Up { rtt, .. } if rtt == Duration::from_secs(1)));
+}

@@ -1,9 +1,11 @@
 // Getting into the web app: in another language, as a member of staff, and without the passphrase.
 
 import assert from "node:assert/strict";
+import { statSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 
+import { SITE } from "./host.js";
 import { Phone } from "./phone.js";
 import { file, newWorker, world } from "./setting.js";
 import { run } from "./world.js";
@@ -32,6 +34,22 @@ test("only the chosen language is downloaded, and it is there with no host", asy
   await page.reload();
   await button("Plus tard").waitFor();
   assert.deepEqual(phone.errors, []);
+});
+
+test("a first visit in the largest language stays within its bytes, up to a saved text", async (context) => {
+  // The target is 1,500,000, and is missed. Lower this as the app shrinks.
+  const FIRST_LOAD_BYTES_MAX = 1_640_000;
+  const [phone, amina] = [await Phone.of(context, world), newWorker()];
+  const { addContact, message, write } = await phone.join();
+  await addContact("Amina", amina.address);
+  await write("Here");
+  await message("Here").getByText("Saved").waitFor();
+  // A quiet link brings the codecs later, and nothing waits for them.
+  const asked = phone.host.requests.map((line) => line.match(/^\/([^ ?]*)/)?.[1] || "index.html");
+  const paths = new Set([...asked.filter((path) => !/codecs_bg|favicon/.test(path)), "languages/uk.json"]);
+  assert.ok(paths.has("app/wasm/core_bg.wasm"));
+  const bytes = [...paths].reduce((sum, path) => sum + statSync(join(SITE, `${path}.br`)).size, 0);
+  assert.ok(bytes <= FIRST_LOAD_BYTES_MAX, `it has ${bytes} bytes`);
 });
 
 test("a member of staff writes without first facing the 24 words", async (context) => {
@@ -71,4 +89,42 @@ test("the phrase alone replaces a forgotten passphrase", async (context) => {
   await page.locator("#restore-phrase").fill(phrase);
   await button("Restore").click();
   await page.locator("#address", { hasText: address }).waitFor({ state: "attached" });
+});
+
+test("the last guard is dialled before the core has loaded, and is not kept behind a passphrase", async (context) => {
+  const phone = await Phone.of(context, world);
+  const counting = `globalThis.dials = 0;
+    globalThis.WebTransport = class extends WebTransport {
+      constructor(...args) { super(...args); dials++; }
+    };`;
+  phone.host.publish("app/worker.js", (text) =>
+    text
+      .replace("async function findFiles() {", `$& ${counting}`)
+      .replace("open(ticket, rtcPort) {", "earlyDials: () => early, open(ticket, rtcPort) { early = dials;")
+      .replace("let revision", "let early; let revision"),
+  );
+  const { page, button } = await phone.join();
+  const connected = () => page.getByText("Connected").waitFor({ state: "attached" });
+  const earlyDials = () =>
+    page.evaluate(async () => (await import(`${location.origin}/app/owner.js`)).call("earlyDials"));
+  const isKept = () =>
+    page.evaluate(async () => {
+      const home = await (await navigator.storage.getDirectory()).getDirectoryHandle("home");
+      return home.getFileHandle("last-guard").then(
+        async (file) => (await file.getFile()).size > 0,
+        () => false,
+      );
+    });
+  while (!(await isKept())) await page.waitForTimeout(100);
+  await page.reload().then(connected);
+  assert.equal(await earlyDials(), 1);
+
+  await button("Me").click();
+  await button("Set a passphrase").click();
+  for (const id of ["#new-passphrase", "#new-passphrase-again"]) await page.locator(id).fill("open sesame");
+  await button("Set it").click();
+  await button("Lock now").click();
+  await page.locator("#passphrase").fill("open sesame");
+  await page.locator("#passphrase").press("Enter").then(connected);
+  assert.deepEqual([await earlyDials(), await isKept()], [0, false]);
 });

@@ -47,8 +47,15 @@ pub struct Device {
 impl Device {
     /// Opens the store, and begins to connect. `wake` asks for a [`Device::step`].
     #[wasm_bindgen(constructor)]
-    pub fn new(files: &Files, ticket: &[u8], rtc_port: JsValue, wake: Function) -> Result<Device, JsError> {
+    pub fn new(
+        files: &Files,
+        ticket: &[u8],
+        rtc_port: JsValue,
+        last_guard: JsValue,
+        wake: Function,
+    ) -> Result<Device, JsError> {
         Self::around(files.store(ticket)?, rtc_port, wake)
+            .inspect(|device| device.links.use_last_guard(last_guard))
     }
 
     /// One that only waits to be linked, and keeps nothing. The same `seed` gives the same code.

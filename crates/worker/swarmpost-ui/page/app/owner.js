@@ -1,9 +1,12 @@
 // One tab at a time runs the core: the one that the worker has used last. The others wait for their turn.
 
 import { t } from "../language.js";
-import { Ended, Thread } from "./calls.js";
+import { Ended } from "./calls.js";
 import { noteDamage } from "./damage.js";
+import { coreThread } from "./early.js";
 import { serveRtc } from "./wasm/rtc.js";
+
+/** @import { Thread } from "./calls.js" */
 
 const LOCK = "owner";
 /** A core that takes longer to hang up is ended as by a kill. */
@@ -44,7 +47,7 @@ function move(next) {
 }
 
 function start() {
-  const fresh = new Thread("worker.js", (why) => {
+  const fresh = coreThread((why) => {
     // The tab may have got its turn back while this one was closing, and the links are then the next core's.
     if (!thread || thread === fresh) hangUp();
     if (thread !== fresh) return;

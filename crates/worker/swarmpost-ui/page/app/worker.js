@@ -2,6 +2,7 @@
 
 import { answer, isPanic } from "./calls.js";
 import { NoCodecs, prepare, unpack, unpackSketch } from "./codecs.js";
+import { dialAhead, forgettingGuard, lastGuard } from "./last-guard.js";
 import { freeBytes, measureQuota, prepareProof } from "./room.js";
 import load, { Device, Files } from "./wasm/core.js";
 
@@ -38,7 +39,11 @@ let lacksCodecs = false;
 const pause = (milliseconds) => new Promise((resolve) => setTimeout(resolve, milliseconds));
 
 async function findFiles() {
-  await load();
+  // The session only saves time, and a first start has no guard.
+  const dialled = dialAhead().catch(() => {});
+  // Its tab calls it only once it has the turn.
+  const called = new Promise((resolve) => addEventListener("message", resolve, { once: true }));
+  await Promise.all([dialled.then(() => load()), called]);
   for (let tries = 1; !files; tries++) {
     try {
       files = await Files.find(freeBytes);
@@ -186,15 +191,23 @@ answer(
   {
     account: () => files.account(),
     unlock: (passphrase) => files.unlock(passphrase),
-    found: (founding, passphrase) => files.found(founding, passphrase),
+    found: (founding, passphrase) => forgettingGuard(() => files.found(founding, passphrase)),
     phrase: (ticket) => Files.phrase(ticket),
-    setPassphrase: (ticket, passphrase) => files.set_passphrase(ticket, passphrase),
+    setPassphrase: (ticket, passphrase) => forgettingGuard(() => files.set_passphrase(ticket, passphrase)),
     notePhraseWritten: () => files.note_phrase_written(),
     hurry: () => device && (device.hurry(), wake()),
     tryInvite,
 
     open(ticket, rtcPort) {
-      drive(new Device(files, ticket, rtcPort, wake));
+      drive(
+        new Device(
+          files,
+          ticket,
+          rtcPort,
+          lastGuard(() => !Object(files.account()).has_passphrase),
+          wake,
+        ),
+      );
       lookAround();
     },
 

@@ -76,6 +76,8 @@ pub struct QuicMux {
     pulse_at: Option<Instant>,
     /// Whether a browser has sent data since anything last went that it can see.
     is_upload_moving: bool,
+    /// When a packet of a browser's download last carried a pulse.
+    download_pulsed_at: Option<Instant>,
     failure: Option<ConnectionError>,
 }
 
@@ -115,6 +117,7 @@ impl QuicMux {
             timer: Timer::new(),
             pulse_at: None,
             is_upload_moving: false,
+            download_pulsed_at: None,
             failure: None,
         }
     }
@@ -211,6 +214,13 @@ impl QuicMux {
             let written = if owes_resends { Written::default() } else { self.write(room, outbox, events) };
             if let Some(probe) = repeat.clone().filter(|_| written.has_data || owes_resends) {
                 self.connection.datagrams().send(probe, true).ok();
+            } else if self.streams.is_browser()
+                && written.has_data
+                && written.is_full
+                && self.download_pulsed_at.is_none_or(|at| now >= at + web_transport::DOWNLOAD_PULSE_GAP)
+            {
+                self.download_pulsed_at = Some(now);
+                self.connection.datagrams().send(web_transport::PULSE, true).ok();
             }
             let before = self.connection.stats().frame_tx;
             bytes.clear();

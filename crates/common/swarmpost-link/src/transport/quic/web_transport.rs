@@ -18,6 +18,8 @@ pub const PROBE: &[u8] = &[0, 0];
 pub const PULSE: Bytes = Bytes::from_static(&[0, 1]);
 /// Nor does it see acknowledgments, so pulses come this often while an upload moves.
 pub const UPLOAD_PULSE_GAP: Duration = Duration::from_millis(250);
+/// Nor does it see what comes behind a lost packet, so a download's packets carry one this often.
+pub const DOWNLOAD_PULSE_GAP: Duration = Duration::from_millis(100);
 
 /// Extended CONNECT, datagrams, and one session in the words of each draft that browsers speak. Each is set to 1.
 const SETTINGS: [u32; 8] =

@@ -13,7 +13,7 @@ export class Files {
 }
 
 export class Device {
-  constructor(files: Files, ticket: Uint8Array, rtcPort: MessagePort, wake: () => void);
+  constructor(files: Files, ticket: Uint8Array, rtcPort: MessagePort, lastGuard: object, wake: () => void);
   static waiting(invite: string, seed: Uint8Array, rtcPort: MessagePort, wake: () => void): Device;
   call(call: object): any;
   revision(): number;

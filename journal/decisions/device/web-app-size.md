@@ -1,0 +1,61 @@
+# The web app's first load: compile for the compressor
+
+**The problem.** The first load had grown to 1.93 MB by brotli, against a target of 1.5. That is over two minutes on `edge`. Nothing held it, so each feature added to it.
+
+## Where the bytes were
+
+The core's module was 6.2 MB, and 1.84 MB by brotli. No one part was to blame. Each row was compressed alone at a quicker setting, so the rows add up to more.
+
+| part | kB |
+|---|---:|
+| `swarmpost-mail` | 495 |
+| data: curve tables, Unicode tables, dictionaries, SQL and words | 245 |
+| SQLite | 227 |
+| Rust's `core`, without sorts | 160 |
+| `swarmpost-engine` | 150 |
+| `BTreeMap`, once for each pair of types | 94 |
+| `swarmpost-group` | 91 |
+| serde | 70 |
+| sorts | 63 |
+
+Reading the largest function showed the cause. At `opt-level = "z"`, LLVM still inlines every function that has one caller. That made functions of up to 157 kB, with stack frames of over 14 kB.
+Each access to such a frame has an offset that is seen nowhere else, and no compressor can predict it. Small frames use the same few offsets, so like code has like bytes.
+
+## Each change
+
+Bytes of the core's module by brotli. The rows after the first have the SIMD feature on.
+
+| change | plain | by brotli | gain |
+|---|---:|---:|---:|
+| before | 6,235,368 | 1,840,399 | |
+| the standard library built for size, with panics that say nothing | 5,497,402 | 1,719,483 | 121,000 |
+| and `wasm-opt`, with functions sorted by name | 5,295,377 | 1,679,658 | 40,000 |
+| and no inlining of a function that has a stack frame, at the link | 5,642,422 | 1,512,100 | **168,000** |
+| the same in each of the project's crates too | 5,915,602 | 1,471,180 | 41,000 |
+
+The module grows, and what crosses the link shrinks. These were each tried against the 1,512,100:
+
+| trial | by brotli | |
+|---|---:|---|
+| no hoisting or strength reduction in loops | 1,502,176 | **used** |
+| no promotion or removal of arguments, so that copies stay alike | 1,525,540 | |
+| inlining of frames up to 64 bytes | 1,534,571 | |
+| an inlining threshold of -14,900, which cancels the bonus for one caller | 1,537,305 | |
+| no inlining at all | 1,549,894 | |
+
+With the page's 105 kB or so, the first load is now 1.59 MB, and a language is up to 23 kB more. **That still misses the target.** A browser test fails above 1.64 MB.
+
+## What it costs
+
+- A panic in the app says only "unreachable". The build script says how to get the message back.
+- The build uses unstable flags of Cargo's and of LLVM's, and needs `rust-src` and Binaryen. A newer compiler may need other flags.
+- The core makes more calls. Ciphers, codecs and SQLite are compiled as before. With a quarter of the CPU, a catch-up on `geo` still kept the link full. The core's CPU time was not measured alone.
+
+## Not used
+
+- **SIMD.** Some browsers on 32-bit phones lack it. Its gain was not measured alone.
+- **xz** makes the module 3.7% smaller than brotli does, but no browser unpacks it.
+- **Dropping curve25519's tables** would save about 37 kB, and slow every onion and signature on the slowest devices.
+- **Splitting rarely used code off** would only move bytes, since an app that works offline must fetch them all.
+
+What is left to try, by estimate: one minified script for the page (40 kB), the browser's own Unicode normalisation (40 kB), and fewer parts of SQLite and zstd (20 kB).
