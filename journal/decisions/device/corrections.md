@@ -38,5 +38,7 @@ An urgent correction would also have stayed unseen until the backlog reached its
 - Moving posts to another group gave a post a new ID, and left its correction naming the old one (N4480).
 - A thief's correction did not count, but its line still said what it revised, so a program would have obeyed it (N4481). It is now a plain message.
 - Withdrawing an unsent alert only cancelled it, and its feed's next repeat sent it (N4483). The device now notes the withdrawal.
+- After a loss, a device sent its message again though only another device could send the withdrawal (N4485). The message now stays behind, and its sender is told.
+- A withdrawal that came unsent from a backup did not go when it was asked for again. Now it does.
 
 [Receipts](receipts.md#cpu-time-in-a-store-of-100000-messages) has the CPU times of all of these.

@@ -219,3 +219,20 @@ fn a_correction_and_a_reply_follow_their_post_to_another_group() {
     assert_eq!(org.standing(amina, other), ["south", "at dawn"]);
     assert_eq!(org.lines(amina, other)[2].reply_to.as_ref().unwrap().text, "south");
 }
+
+#[test]
+fn a_loss_brings_no_words_back_that_another_device_has_withdrawn() {
+    let (mut org, [laptop, zoe]) = Org::of(4485, 1);
+    let (phone, [hers, his]) = (link(&mut org, laptop).unwrap(), org.keys([laptop, zoe], false));
+    let swarms = org.world.back_up_swarms();
+    let row = org.write(laptop, hers, "north");
+    [laptop, phone].into_iter().for_each(|it| org.try_sync(it));
+    let copy = org.lines(phone, hers)[0].row;
+    org.act(phone, |tx| tx.withdraw(copy));
+    [phone, laptop].into_iter().for_each(|it| org.try_sync(it));
+    assert!(org.world.look(laptop, |tx| tx.line(tx.entry(row)?)).withdrawn);
+    org.lose_all_since(|world| world.restore_swarms(&swarms));
+    org.write(laptop, hers, "last");
+    [laptop, zoe].into_iter().for_each(|it| org.try_sync(it));
+    assert_eq!(org.standing(zoe, his), ["last"]);
+}

@@ -175,7 +175,12 @@ impl Subject {
     fn withdraw(&self, tx: &Tx) -> Result<Row> {
         if let Some(last) = self.standing(tx)?.filter(|last| last.is_withdrawal) {
             let id = if last.letter == Witness::NOBODY { self.first.id } else { last.letter.id };
-            return self.row(tx, id)?.ok_or(InputError::Withdrawn.into());
+            let entry = tx.entry(self.row(tx, id)?.ok_or(InputError::Withdrawn)?)?;
+            // It came unsent from a backup, say, and goes only if the worker asks.
+            if id != self.first.id && matches!(entry.latest_state(), State::Abandoned | State::Failed) {
+                tx.resend(entry.row)?;
+            }
+            return Ok(entry.row);
         }
         for entry in self.entries(tx)? {
             tx.cancel(entry.row)?;
@@ -263,7 +268,10 @@ impl Tx<'_> {
     /// Whether a lost letter of the worker's no longer stands, and what replaced it cannot follow it from here.
     pub(crate) fn has_lost_its_revision(&self, record: &Record) -> Result<bool> {
         let version = Version::of(record.mailbox.0, record);
-        self.successor(&version)?.map_or(Ok(false), |last| Ok(version.0.row(self, last.letter.id)?.is_none()))
+        let Some(last) = self.successor(&version)? else { return Ok(false) };
+        let here = version.0.row(self, last.letter.id)?.map_or(Ok(None), |row| self.intact(row))?;
+        // A copy of another device's letter is in that device's custody.
+        Ok(here.map(|it| it.device) != Some(self.device()?))
     }
 
     fn successor(&self, Version(subject, own): &Version) -> Result<Option<Revision>> {

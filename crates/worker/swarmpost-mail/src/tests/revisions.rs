@@ -239,3 +239,15 @@ fn an_alert_that_is_withdrawn_before_it_leaves_does_not_go_when_its_feed_repeats
     assert_eq!([(); 2].map(|()| author.with(|tx| tx.withdraw(row))), [row; 2]);
     assert!(matches!(author.input_error(alert), InputError::Withdrawn) && author.heads_sent().is_empty());
 }
+
+#[test]
+fn a_withdrawal_that_came_unsent_from_a_backup_goes_when_it_is_asked_for_again() {
+    let (author, restored, reader) = (author(), author(), reader());
+    let row = author.write(Message::text(WORDS[0]));
+    reader.get(&author.heads_sent());
+    author.with(|tx| tx.withdraw(row));
+    restored.take_backup_of(&author);
+    restored.with(|tx| tx.withdraw(tx.rows_of(&reader_key())?[0]));
+    reader.get(&restored.heads_sent());
+    assert!(reader.lines()[0].withdrawn);
+}
