@@ -12,6 +12,7 @@ mod hosting;
 #[cfg(feature = "nodes")]
 mod operator;
 mod output;
+mod web_app;
 mod worker;
 
 use std::ffi::OsString;

@@ -10,6 +10,7 @@ use serde_json::json;
 
 use crate::exit::Exit;
 use crate::output::Output;
+use crate::web_app::App;
 
 /// Browsers take a new version when this file changes, so it is written last.
 const SERVICE_WORKER: &str = "service-worker.js";
@@ -90,26 +91,6 @@ fn write_site(site: &Path, out: &Path) -> anyhow::Result<()> {
             .with_context(|| format!("cannot write {}", to.display()))?;
     }
     Ok(())
-}
-
-/// Where the web app is served.
-#[derive(Clone)]
-pub struct App(String);
-
-impl App {
-    pub fn parse(url: &str) -> Result<Self, &'static str> {
-        let is_secure =
-            ["https://", "http://localhost:", "http://127.0.0.1:"].iter().any(|start| url.starts_with(start));
-        if !is_secure || url.contains(['#', '?', ' ']) {
-            return Err("give the app's address, such as https://mail.example.org/");
-        }
-        Ok(Self(url.trim_end_matches('/').to_owned()))
-    }
-
-    /// The invite follows the `#`, which a browser keeps to itself. Capitals make a smaller code.
-    pub fn link(&self, invite: &str) -> String {
-        format!("{}/#{}", self.0, invite.to_uppercase())
-    }
 }
 
 fn link(url: &str, invite: &str) -> anyhow::Result<String> {

@@ -11,7 +11,7 @@ use qrcode::{Color, EcLevel, bits, ec};
 use swarmpost_client::social::Invitation;
 use swarmpost_client::{Handle, requests as ask};
 
-use crate::hosting::web::App;
+use crate::web_app::App;
 
 /// A browser is slow to print more.
 const CODES_ON_SHEET: usize = 500;

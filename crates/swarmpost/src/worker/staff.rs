@@ -13,7 +13,7 @@ use swarmpost_client::{Error, Handle};
 
 use super::link::{self, Patience};
 use super::{invites, owed, send::BRIEF_WAIT, session::Session, words::count};
-use crate::{exit::Exit, hosting::web::App, output::Output};
+use crate::{exit::Exit, output::Output, web_app::App};
 
 const SHEET_BYTES_MAX: u64 = 32 << 20;
 /// A first import adds everybody, and a person is shown only so many.
