@@ -8,7 +8,7 @@ No run had a quiet machine: the load average was 70 to 350 on 32 cores. So the c
 ## What the guard's frames had already mended
 
 Two faults were known: a stale `Flight::overtaken` gave up sound slices, and a late slice made the app pass all later pages in one step, which froze it for 8 s.
-A backlog now comes as one claim, in order. In 15 traces no backlog's stream was given up. With a quarter of the CPU, the overview took 31.4 s before any change here. So neither fault was touched.
+A backlog now comes as one claim, in order. In 14 traces no backlog's stream was given up. Four traces asked for the newest mail twice, when the start of its answer was lost or late. With a quarter of the CPU, the overview took 31.4 s before any change here. So neither fault was touched.
 
 ## Pulses in a download
 
