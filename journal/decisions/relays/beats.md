@@ -26,6 +26,25 @@ That is 0.8 ms, or about two million cycles. The machines have no counter of cyc
 A lane is **behind** while its guard has a line, or while it has 64 links and two timers in a row are 10 ms late. Each link is then served at most three times in its round trip, or every 80 ms if that is sooner.
 A burst may hold three beats of the link's own pace. An earlier trial used fixed bursts of 32 packets, and doubled the p99 on `edge`. Here `edge` still gets single packets, since its pace allows no more.
 
+## The result
+
+`storm-one-machine` on 32 cores, in turn with 0.6.0, whose lab had [its patch](../../experiments/storm-lab-for-0.6.0.patch). No class was starved. The middle column is from [an earlier day](appointments.md).
+The last is `7e742449`, which also has the new reads, cheaper members and a spare route for polls. The next section has beats alone.
+
+| three runs each | 0.6.0 | appointments | now |
+|---|---|---|---|
+| catch-up, median, s | 21.2, 18.3, 18.1 | 7.6, 7.5, 7.1 | 4.7, 4.7, 4.4 |
+| catch-up, p99, s | 28.2, 25.4, 26.2 | 14.5, 13.3, 13.1 | **9.7, 9.5, 9.0** |
+| the last waker, s | 35.8, 30.6, 31.6 | | 11.2, 10.9, 14.1 |
+| failed fetches, % | 22, 18, 16 | 2.4, 2.4, 2.0 | 1.6, 1.5, 1.6 |
+| saved to follower, at worst, s | 17.5, 7.7, 15.2 | 1.0, 0.8, 0.8 | 0.4, 0.4, 0.4 |
+| a waker's packets, down; up | 127; 147 | 72; 46 | 64; 38 |
+| the read guards' CPU seconds | 16.1, 14.8, 15.5 | 8.5, 8.0, 7.8 | 5.9, 5.9, 5.4 |
+
+The guards are still never idle. Until nine wakers in ten are done they spend about 1.9 ms on each, followers' traffic included, and 36% of that in the kernel. That is 2.4 times the roofline, which would give a p99 of about 3.5 s.
+
+In one run of `storm-deep` the catch-up took 15.8 s at the median and 31.8 s at p99. No follower waited over 1.2 s, and 2.8% of fetches failed.
+
 ## Each change
 
 A third of `storm-one-machine`, with 800 wakers and read guards on 0.18 of a core. Four runs at a time shared 32 quiet cores, with three seeds. The lab had only four cores, and called the wakers starved in most runs, so their waits are somewhat its own.
