@@ -107,4 +107,4 @@ That is a fifth more data, so low-data mode keeps one route.
 
 - [N4320](../../bugs/N4320-drop-refused-behind-a-held-file.md), when a sync ended before a download.
 - A device took a group for small if it asked for five shelves, and then sent its polls to the leader. Most members of a full group of 60,000 ask for five.
-- A test read a lock 0.1 s after its swarm had restarted, before the middles had dialled it. It failed on 4 seeds of 16 before any change. Having a sync try for a whole second left 2 of 16, and was dropped. The test now waits.
+- A test read a lock 0.1 s after its swarm had restarted, before the middles had dialled it. It failed on 4 seeds of 16 before any change. Having a sync try for a whole second left 2 of 16, and was dropped. The test now takes the first board that does not call itself incomplete, which must come within 5 s.

@@ -41,9 +41,16 @@ fn is_answer_counted(signs_out: bool) -> bool {
     org.world.run(Duration::from_secs(30));
     home.iter().for_each(|&node| org.world.start(node));
     org.world.settle();
-    // The middles have yet to dial those nodes again, and a sync does not wait for a lock that it cannot reach.
-    org.world.run(Duration::from_secs(10));
-    org.board_on(org.registrar).people.iter().any(|one| one.state == Safety::Safe && !one.signed_out)
+    // Until the middles have dialled those nodes again, the lock cannot be read, and the board must say so.
+    let deadline = org.world.time() + Duration::from_secs(5);
+    loop {
+        let board = org.board_on(org.registrar);
+        if !board.incomplete {
+            return board.people.iter().any(|one| one.state == Safety::Safe && !one.signed_out);
+        }
+        assert!(org.world.time() < deadline, "the board is still incomplete");
+        org.world.run(Duration::from_millis(500));
+    }
 }
 
 #[test]
