@@ -34,9 +34,24 @@ Every waker reads `all-staff` twice, since its key has changed: about 11 kB of r
 
 All were taken on a machine with five times as much work as cores, which inflates them. In the last row the readers came one at a time, and a profile gave most of the cost to sockets and to waking the node, which a crowd shares. So it is an upper bound.
 
-Staff take about 100 packets each. The fleet's seven machines of read guards took 6.5 s for wakers of 41 packets, so they need well over 10 s for staff. **The guards are still the limit,** if each member of `all-staff` can have 0.4 of a core and 130 Mbit/s meanwhile.
+Staff take about 100 packets each. The fleet's seven machines of read guards took 6.5 s for wakers of 41 packets, so they need well over 10 s for staff. By the crowd's figures **the guards are still the limit,** if each member of `all-staff` can have 0.4 of a core and 130 Mbit/s meanwhile.
 With twice the guards' machines, it needs twice that. None of this has been run with 40,000 staff.
 
 So the reads were made cheap, and no copies were built. A [mirror](../../../docs/protocol/mirrors.md) could not have served: it has no posts, and a change is in force before its mirrors have it, so a poster could not trust its book.
 
 The posts of `all-staff` do come last, by about a second with 100 wakers on a calm network. That is its second request, and the 29 kB of the book that share the link with them. `bench/storm` prints both times, and the busiest nodes' CPU.
+
+## The first storm of staff
+
+This is one run of `storm-staff` on 32 cores. **It is not valid,** since the report called both waking classes starved, and the machine lost CPU to its host.
+
+| | |
+|---|---|
+| everything | 7.5 s at the median, 14.9 s at p99 and 23.7 s for the last. `storm-one-machine` had a p99 of 9.0 to 9.7 s beside it |
+| failed fetches; packets down and up | 1.6%; 101 and 53 |
+| 90% of wakers had the posts of `all-staff`; their other texts | 12.7 s; 12.4 s |
+| the read guards | used all of their 0.54 of a core |
+| the five busiest storage nodes; the median one | 1.05 to 1.51 core-seconds; 0.43 |
+
+So with 2,400 wakers the guards are the limit, and `all-staff` is not the tail. Its members spent 0.6 to 1.1 core-seconds more than others. Multiplied up to 40,000, that is 10 to 18 s of a core each, against the 4.7 s that a dense crowd suggests.
+Only the fleet can say which is nearer. If the higher figure holds, that swarm misses the target of 12 s by itself, and needs read copies after all.
