@@ -19,3 +19,5 @@ The first version did the same after a second loss, and failed `a_second_loss_re
 It costs one small entry for each resend, and about 24 bytes of memory for each head. A network that has lost nothing pays nothing.
 
 **Test.** `dates::a_member_that_returns_many_retentions_late_…` has two senders, of whom one returns. The tooth `hand-overs-end` now removes the new check.
+
+**N4500.** A second reader (a model) saw that the first version believed any sender's mark, so anybody with a pass could fill a shard's million places, and 25 MB of each member's memory. A mark now counts only after a known loss (`custody::mail_that_is_marked_as_a_resend_…`).

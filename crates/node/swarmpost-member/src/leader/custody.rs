@@ -275,7 +275,8 @@ impl Desk<'_> {
                 extras.set(EXPIRED, &through);
             }
         }
-        if self.is_again {
+        // Anybody can mark mail, so that must cost a shard nothing unless it has had a loss.
+        if self.is_again && custody.epochs.awaits_hand_over(self.network.roster.time()) {
             self.note_back(heads.into_iter().map(|(id, index)| (Print::of(mailbox, id), index)).collect());
         }
         Ok(extras)

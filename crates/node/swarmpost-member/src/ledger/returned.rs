@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use swarmpost_base::{MailboxId, MessageId};
 use xxhash_rust::xxh3::xxh3_64;
 
-/// More than a full shard has. Any sender can call its mail a resend, so there must be a limit. Mail past it may come twice.
+/// More than a full shard has. After a loss any sender can call its mail a resend, so there must be a limit. Mail past it may come twice.
 const COUNT_MAX: usize = 1 << 20;
 
 /// Stands for a message in its mailbox.

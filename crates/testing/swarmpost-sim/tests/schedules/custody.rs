@@ -3,7 +3,7 @@
 use swarmpost_base::{Extras, MessageId};
 use swarmpost_directory::admin::Request as Order;
 use swarmpost_map::{Epochs, NodeRole, Policy};
-use swarmpost_wire::custody::{CHECKED, Checked, EPOCHS, LOST, STUB, Stub, requiring};
+use swarmpost_wire::custody::{AGAIN, CHECKED, Checked, EPOCHS, LOST, STUB, Stub, requiring};
 use swarmpost_wire::mail::{Item, ItemKind, LossMark, Op, Refusal, Reply, Request};
 
 use super::*;
@@ -64,6 +64,21 @@ fn a_reboot_begins_an_epoch_that_has_lost_nothing_and_a_change_of_leader_begins_
     assert_eq!(world.called_lost(&mailbox), []);
     let stub = world.stub(&mailbox, saved[2]).unwrap();
     assert_eq!(show(&mut world, &mailbox, stub), None);
+}
+
+#[test]
+fn mail_that_is_marked_as_a_resend_is_not_remembered_by_a_shard_that_has_lost_nothing() {
+    let (mut world, mailbox, _) = swarm::<5>();
+    world.save_many(&mailbox, 1);
+    reboot_everything(&mut world);
+    let checked = Checked { epoch: epochs(&world).current(), is_required: false };
+    let [plain, marked] = [Extras::default(), Extras::default().with(AGAIN, &())].map(|extras| {
+        let last_index = |world: &World| world.copy(world.leader(SHARD).unwrap(), SHARD).unwrap().synced;
+        let (before, extras) = (last_index(&world), extras.with(CHECKED, &checked));
+        (0..20).for_each(|_| assert_eq!(send_with(&mut world, &mailbox, &extras).0, Sent::Saved));
+        last_index(&world) - before
+    });
+    assert!(marked < plain + 10, "{marked} entries, against {plain}");
 }
 
 #[test]
