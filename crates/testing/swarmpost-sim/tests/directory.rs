@@ -55,7 +55,7 @@ fn assert_even(network: &Network) {
         assert!((5..=7).contains(&members.len()), "{swarm} has {members:?}");
         assert!(shares[swarm] * map.swarms.len() * 4 <= map.shards.len() * 5, "{shares:?}");
         let leads: BTreeSet<_> = members.iter().map(|member| led.get(member).copied().unwrap_or(0)).collect();
-        let has_one_leader = leads.contains(&shares[swarm]);
+        let has_one_leader = map.swarms.len() >= 3 && shares[swarm] <= 32 && leads.contains(&shares[swarm]);
         assert!(
             has_one_leader || leads.last().unwrap() - leads.first().unwrap() <= 1,
             "{swarm} leads {leads:?}"

@@ -75,3 +75,18 @@ fn polls_that_a_timer_starts_cost_the_members_no_frames() {
     // A headcount takes six.
     assert!(polls >= 4 * 36 && polled <= idle + polls, "{polls} polls, {polled} frames, {idle} when idle");
 }
+
+#[test]
+fn a_group_is_not_followed_at_the_leader_to_which_the_workers_own_mailbox_will_move() {
+    let (mut world, leaders, workers) = quiet_swarms(Receive::Push);
+    let (worker, map) = (workers[0], world.network().map.clone());
+    world.allow_groups();
+    wake(&mut world, &[worker]);
+    for name in (0..30).map(|number| format!("team {number}")) {
+        world.command(worker, |tx| tx.create_group(&name)).unwrap();
+    }
+    world.run(400 * SECOND);
+    let leader = map.placement(map.shard_of(&world.address(worker).mailbox())).leader;
+    assert!(leaders.contains(&leader) && each(&world, "member_subscriptions").iter().sum::<u64>() > 30);
+    assert_eq!(metric(&world, leader, "member_subscriptions"), 1);
+}
