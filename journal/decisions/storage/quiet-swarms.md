@@ -21,6 +21,28 @@ One proof is wider: a voter's answer to the routine question may name an entry t
 
 The tick stays at 250 ms. A prototype's 500 ms took a quarter from the slack before a peer seems dead.
 
+## Measured
+
+Frames in ten seconds on the replicas' simulated network, with six members and twelve shards under one leader:
+
+| | idle | with 100 sends |
+|---|---|---|
+| nobody trails or rests | 1,210 | 1,840 |
+| trailing alone | 1,210 | 1,672 |
+| resting alone | 510 | 1,140 |
+| both | 510 | 972 |
+
+Wakings a second by `bench/node-cpu`, beside the commit before, in one run each on a starved machine:
+
+| | 18 members | 6 relays |
+|---|---|---|
+| `bench/idle-swarms.toml`: before; now | 946; 474, or 0.50 | 124; 97 |
+| `bench/quiet-swarms.toml`: before; now | 2,934; 2,341, or 0.80 | 853; 736 |
+
+**The whole was not timed on a quiet machine, and the target at the fleet's rate is most likely missed.** The first four levers gave 0.81 of the members' CPU, in one run on a busy machine.
+The estimate had been 0.46 of the wakings. It counted an fsync as three, where it takes about five, and every member still fsyncs each entry. That is now over two fifths of the wakings, and only one log for a whole node would merge them.
+[A patch](../../experiments/node-levers.patch) and [a script](../../experiments/node-levers.sh) time each lever alone. They have not given figures yet.
+
 ## Losing the leader
 
 In a prototype, a leader's pause took the worst send from 1.7 s to 3.6 s. The guess was that followers must first greet each other. **That was wrong.** With followers that rouse each other in time, one swarm still gave 3.35 s against 1.14.
@@ -50,7 +72,7 @@ A swarm with over 32 shards keeps its leaders spread too, since each election ne
 A worker's own mailbox was read at its shard's leader, so one leader would have had every catch-up. A catch-up now goes to the member that would lead the shard if the swarm were spread, and groups' to any member as before.
 A subscription stays where its catch-up was served, and after five minutes moves to the leader, which has mail half a round trip sooner. At first it moved after 30 s, which cost every short visit an onion.
 
-A group's routine poll goes to the leader only if the group has at most 1,024 members, and the leader does not also read the device's own mailbox.
+A group's routine poll goes to the leader only if the group has at most 1,024 members, and the device's own mailbox is in another swarm. At first a group avoided only the member that had the device's catch-up, so one in five ended up beside the own subscription when that moved to the leader (N4501).
 
 `swarmpost-lab curious` passes, with three swarms of two shards. In light traffic with push, members named the author of 41 messages in 201 guesses, against 36 in 146 before. With polls, or in heavy traffic, they did no better than chance.
 A leader of a dozen shards was not tried.
