@@ -276,7 +276,7 @@ impl Desk<'_> {
             }
         }
         // Anybody can mark mail, so that must cost a shard nothing unless it has had a loss.
-        if self.is_again && custody.epochs.awaits_hand_over(self.network.roster.time()) {
+        if self.is_again && custody.epochs.last_loss().is_some() {
             self.note_back(heads.into_iter().map(|(id, index)| (Print::of(mailbox, id), index)).collect());
         }
         Ok(extras)
