@@ -32,8 +32,17 @@ pub struct Printer {
     writer: Arc<Writer>,
     /// How long to wait while another `fetch` is printing.
     turn_wait: Duration,
-    under_way: JoinSet<anyhow::Result<bool>>,
+    under_way: JoinSet<anyhow::Result<Rest>>,
     checking_since: Option<Instant>,
+}
+
+/// What is left to print after a page.
+#[derive(PartialEq)]
+enum Rest {
+    More,
+    Nothing,
+    /// The page itself, which came with news that may take a sender's name from it.
+    Held,
 }
 
 impl Printer {
@@ -77,10 +86,12 @@ impl Printer {
                     }
                     continue;
                 }
-                let printed = self.print_pages().await;
+                let printed = self.print_pages(!is_last && self.checking_since.is_none()).await;
                 self.writer.client.end_turn().ok();
-                if printed.is_err() || is_last {
-                    return printed;
+                if printed? == Rest::Held {
+                    continue;
+                } else if is_last {
+                    return anyhow::Ok(());
                 }
                 tokio::select! {
                     _ = ended.changed() => {}
@@ -114,20 +125,20 @@ impl Printer {
         Ok(self.checking_since.map(|since| since + SENDERS_WAIT).filter(|until| *until > Instant::now()))
     }
 
-    async fn print_pages(&mut self) -> anyhow::Result<()> {
+    async fn print_pages(&mut self, may_wait: bool) -> anyhow::Result<Rest> {
         loop {
             self.await_turn().await?;
             let writer = self.writer.clone();
-            self.under_way.spawn_blocking(move || writer.print_page());
-            let has_more = loop {
+            self.under_way.spawn_blocking(move || writer.print_page(may_wait));
+            let rest = loop {
                 match tokio::time::timeout(TURN_RENEWAL, self.under_way.join_next()).await {
                     Ok(printed) => break printed.expect("one was just started")??,
                     // If the turn is lost, the next line finds that.
                     Err(_) => drop(self.writer.may_print()),
                 }
             };
-            if !has_more {
-                return Ok(());
+            if rest != Rest::More {
+                return Ok(rest);
             }
         }
     }
@@ -173,8 +184,7 @@ impl Writer {
         Ok(self.after.is_some() || self.client.take_turn()?)
     }
 
-    /// Returns whether there may be more to print.
-    fn print_page(&self) -> anyhow::Result<bool> {
+    fn print_page(&self, may_wait: bool) -> anyhow::Result<Rest> {
         let mut after = self.after.as_ref().map(|after| after.lock().expect("a panic ends the program"));
         let (cursor, asked_at) = (after.as_deref().cloned().unwrap_or(Cursor::New), Instant::now());
         let page = self.client.call(ask::ReadFeed { topic: Topic::Mail, cursor, limit: PAGE_MESSAGES })?;
@@ -183,12 +193,15 @@ impl Writer {
         {
             *cursor = Cursor::Ahead { taken, read: taken.for_reader_of(&page) };
         }
+        if may_wait && page.is_checking_senders && self.client.link().is_some() {
+            return Ok(Rest::Held);
+        }
         let lasts_until = (Instant::now() + PAGE_LASTS).min(asked_at + TURN_RENEWAL);
         for (token, news) in &page.news {
             let News::Message(line, mark) = news else { continue };
             let text = self.render(line, *mark, *token)?;
             if !self.out.await_room(&text)? {
-                return Ok(false);
+                return Ok(Rest::Nothing);
             }
             // The next page has what has changed, in its place.
             if (line.file.is_some() || Instant::now() > lasts_until) && !self.is_unchanged(*token, line)? {
@@ -201,7 +214,7 @@ impl Writer {
             }
             self.client.note_printed(*mark)?;
         }
-        Ok(!page.news.is_empty())
+        Ok(if page.news.is_empty() { Rest::Nothing } else { Rest::More })
     }
 
     fn is_unchanged(&self, token: Token, line: &Line) -> Result<bool, Error> {

@@ -122,7 +122,7 @@ impl Warnings {
 
     /// Tells what no command had told when this one began. Returns whether there was any.
     pub fn tell_news(&mut self, client: &Handle, topic: Topic) -> Result<bool, Error> {
-        let Page { news, end } = self.page(client, topic)?;
+        let Page { news, end, .. } = self.page(client, topic)?;
         self.read.retain(|(read, _)| *read != topic);
         self.read.push((topic, end));
         if news.is_empty() {

@@ -89,6 +89,8 @@ pub struct Page {
     pub news: Vec<(Token, News)>,
     /// Where the next page begins.
     pub end: Token,
+    /// What [`crate::requests::IsCheckingSenders`] gave at the moment when this page of mail was read.
+    pub is_checking_senders: bool,
 }
 
 /// Says that a message has been handed on, and in what state. It is stored in a home's `printing.lock`.
@@ -302,7 +304,7 @@ pub(crate) fn read(tx: &Tx, topic: Topic, cursor: &Cursor, limit: u32) -> Result
             }
         }
     }
-    Ok(Page { news, end: Token { reader, ..Token::at(tx, place)? } })
+    Ok(Page { news, end: Token { reader, ..Token::at(tx, place)? }, is_checking_senders: false })
 }
 
 /// One entry, as [`read`] would give it now.

@@ -33,7 +33,7 @@ controls!(
 
     /// Whether news is on its way that may take a sender's name from their mail.
     fn IsCheckingSenders((core, now): (&mut Core, Now)) -> Result<bool> {
-        Ok(core.engine.awaits_word_of_book() || core.read(now.wall, |tx| tx.is_checking_senders())?)
+        is_checking_senders(core, now)
     }
 
     /// Has refused mail, changes to groups and invitations tried again now.
@@ -99,4 +99,8 @@ controls!(
 /// In whole seconds, and at least one.
 pub(super) fn wait_in_line(core: &Core, now: Now) -> Option<u64> {
     core.engine.wait_in_line(now.moment).map(|wait| wait.as_secs() + 1)
+}
+
+pub(super) fn is_checking_senders(core: &mut Core, now: Now) -> Result<bool> {
+    Ok(core.engine.awaits_word_of_book() || core.read(now.wall, |tx| tx.is_checking_senders())?)
 }

@@ -28,7 +28,8 @@ controls!(
         // A full disk must not keep mail from a reader.
         core.commit(now.wall, |tx| feed::note_reader(tx, &mut cursor)).ok();
         // No more mail is handed out while the marks of the last cannot be stored.
-        core.write(now.wall, |tx| read(tx, &cursor))
+        let page = core.write(now.wall, |tx| read(tx, &cursor))?;
+        Ok(Page { is_checking_senders: super::link::is_checking_senders(core, now)?, ..page })
     }
 );
 
