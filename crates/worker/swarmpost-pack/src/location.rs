@@ -14,6 +14,7 @@ use crate::formats::{Family, family};
 use crate::guard::guarded;
 use crate::metadata::{self, Content, Metadata};
 use crate::pixels::PhotoError;
+use crate::voice::is_ogg_with_place;
 
 /// How many files may follow one another. Phones append a few: depth, brightness, a moment of video.
 const APPENDED_FILES_MAX: usize = 8;
@@ -156,6 +157,7 @@ fn in_thumbnails(piece: &[u8], files_left: usize, budget: &mut Budget) -> Locati
 
 pub(crate) fn in_other_format(file: &[u8]) -> Location {
     match family(file) {
+        _ if is_ogg_with_place(file) => Location::Present,
         Family::Tiff => in_exif(file).max(search(file)),
         Family::Picture | Family::Archive => in_opaque(file),
         // Whatever it is, only pictures and videos carry these.

@@ -1,6 +1,6 @@
 //! Voice notes: a browser's recording, filled up so that its size says little of how long it lasts.
 
-use memchr::memmem;
+use memchr::{memchr, memmem};
 
 /// A quarter of a part, and about 8 s of speech.
 pub const VOICE_STEP_BYTES: usize = 8188;
@@ -39,12 +39,6 @@ impl Format {
                     id.len() >= 4 && id[1] == b'_' && id[2..4].iter().all(u8::is_ascii_alphanumeric)
                 };
                 let kinds = || after(b"\x86").filter_map(element).filter(is_codec).map(|id| id[0]);
-                let is_place = |tag: &[u8]| {
-                    let tag = tag.to_ascii_lowercase();
-                    [&b"location"[..], b"gps", b"latitude"]
-                        .iter()
-                        .any(|word| memmem::find(&tag, word).is_some())
-                };
                 file.starts_with(b"\x1a\x45\xdf\xa3")
                     && kinds().any(|kind| kind == b'A')
                     && !kinds().any(|kind| b"BDSV".contains(&kind))
@@ -75,6 +69,12 @@ impl Format {
             Self::Mp4 => [(bytes as u32).to_be_bytes(), *b"free"].concat(),
         }
     }
+}
+
+/// Whether a tag's name says that it holds a place.
+fn is_place(tag: &[u8]) -> bool {
+    let tag = tag.to_ascii_lowercase();
+    [&b"location"[..], b"gps", b"latitude"].iter().any(|word| memmem::find(&tag, word).is_some())
 }
 
 /// The contents of a short element of Matroska, such as a codec's or a tag's name, from what follows its ID.
@@ -123,6 +123,16 @@ pub fn is_voice_note(name: &str, bytes: usize) -> bool {
 /// Whether `file` is Matroska that holds sound alone, and names no place.
 pub(crate) fn is_matroska_sound(file: &[u8]) -> bool {
     Format::Webm.holds_only_sound(file)
+}
+
+/// Whether `file` is Ogg with a comment that names a place. A comment is a length, a name, `=` and a value.
+pub(crate) fn is_ogg_with_place(file: &[u8]) -> bool {
+    // Comments come before the first page that has a time.
+    let is_timed =
+        |page: &usize| file.get(page + 6..page + 14).is_some_and(|it| it != [0; 8] && it != [0xff; 8]);
+    let headers = || &file[..memmem::find_iter(file, b"OggS").find(is_timed).unwrap_or(file.len())];
+    let names_place = |text: &[u8]| memchr(b'=', text).is_some_and(|end| is_place(&text[..end]));
+    file.starts_with(b"OggS") && headers().split(|&it| it == 0).any(names_place)
 }
 
 /// Single steps up to eight, and then four sizes for each doubling.

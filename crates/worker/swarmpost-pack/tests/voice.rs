@@ -16,6 +16,8 @@ fn a_recording_is_not_taken_for_something_that_may_hide_a_place() {
     let with = |more: &[u8]| location(&[&sample("chromium.webm"), more].concat());
     assert_eq!(with(b"\x45\xa3\x88LOCATION\x44\x87\x8f-1.6800+29.2300"), Location::Present);
     assert_eq!(with(&from_phone(&picture(64, 48), 2)), Location::Present);
+    // Made by `ffmpeg -f lavfi -i sine=d=1 -c:a libopus -metadata location=+01.68+029.22/`.
+    assert_eq!(location(&voice_note(&sample("located.opus")).unwrap().1), Location::Present);
 }
 
 #[test]
