@@ -118,6 +118,11 @@ impl Subject {
     }
 
     fn was_never_sent(&self, tx: &Tx, revision: Revision) -> Result<bool> {
+        if revision.letter == Witness::NOBODY {
+            // Another device may have sent the same message, and its reader knows of no withdrawal.
+            let first = self.row(tx, self.first.id)?;
+            return Ok(first.is_some_and(|row| tx.entry(row).is_ok_and(|it| it.state == State::Saved)));
+        }
         let own = tx.find(&self.conversation, revision.letter.id, true)?;
         let own = own.filter(|_| self.first.author == tx.identity().address());
         Ok(own.is_some_and(|row| tx.entry(row).is_ok_and(|it| it.state == State::Cancelled)))
