@@ -12,6 +12,8 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [A deleted message's `--id` can test a guess at its text](K43-deleted-id-tests-a-guess.md)
 - [A head's size can test a guess at its text](K43-guesses-at-a-text.md)
 - [Worker tests hid targets that the real transport misses](N521-targets-hidden-by-tests.md)
+- [N4488: a mailbox that is full of dropped mail does not warn its owner](N4488-full-by-dropped-mail-untold.md)
+- [N4489: a revision of a message that has gone from its sender's device forgets its timer and urgency](N4489-late-revision-forgets-timer.md)
 
 ## Partly fixed
 
@@ -838,6 +840,15 @@ The older bugs above are not counted. Fixes caused 79 of the new ones: N2061, N2
 - [N4440: three buttons failed in every language but English](N4440-translated-request-names.md)
 - [N4035: a first photo stayed "Not sent" after the codecs had come](N4035-photo-waits-for-no-codecs.md)
 - [N4036: after an outage, the web app waited a minute to send](N4036-browser-punishes-failed-handshakes.md)
+- [N4480: a moved post lost its correction](N4480-moved-post-loses-its-correction.md)
+- [N4481: a thief's correction replaced an order in programs](N4481-thief-revises-for-programs.md)
+- [N4482: a message that never left was called delivered](N4482-unsent-message-called-delivered.md)
+- [N4483: a feed's repeat sent an alert that had been withdrawn](N4483-repeat-sends-a-withdrawn-alert.md)
+- [N4484: a fetch printed a thief's message under its owner's name](N4484-fetch-names-a-signed-out-device.md)
+- [N4485: a loss revived words that another device had withdrawn](N4485-loss-revives-words-withdrawn-elsewhere.md)
+- [N4486: a withdrawal that had been given up could never be sent](N4486-given-up-withdrawal-never-goes.md)
+- [N4487: an Ogg voice note could name a place](N4487-ogg-voice-note-names-a-place.md)
+- [N4490: a withdrawal without a letter hid a message that another device had sent](N4490-withdrawal-of-anothers-send.md)
 
 ## Without a number
 

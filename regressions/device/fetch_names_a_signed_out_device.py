@@ -18,7 +18,7 @@ settle(spare)
 need(all(stolen.send(reader.address, "AMBUSH", 60) for reader in readers), "no mail is saved")
 if CONTROL:
     each(settle, readers)
-printed = [line for reader in readers for line in reader("fetch").must().lines("message")]
+printed = sum(each(lambda reader: reader("fetch").must().lines("message"), readers, 6), [])
 need(len(printed) == READERS, "some mail never came")
 named = sum(line["from_name"] is not None for line in printed)
 verdict(named == 0, f"{named} of {READERS} readers were shown the thief's message as Amina's")
