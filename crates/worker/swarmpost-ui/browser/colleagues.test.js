@@ -116,7 +116,8 @@ test("two roll calls leave the conversations in reach, and a long Arabic note fi
   );
   assert.ok(shown >= 3, `${shown}`);
 
-  await button("More…").first().click();
+  // The two groups' calls arrive in either order, and the board below is that of the later one.
+  await page.locator("#roll-calls section", { hasText: "Depot" }).getByRole("button", { name: "More…" }).click();
   await page.locator("#answer-help").check();
   await page.locator("#answer-note").fill("جريحان ".repeat(70));
   await page.locator("#answer-position").fill("-١٫٦٨، ٢٩٫٢٣");
