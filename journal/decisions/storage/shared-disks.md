@@ -120,6 +120,43 @@ To one node, a queue and a latency look alike. They differ over time: a busy dis
 With credit for a quarter of a second, frames trickled in during an fsync and each waited for two. Each new segment costs three more fsyncs, so about 4.3 MB/s is the most that steps of this length can give.
 Nine refills on one cheap disk did not raise each other's allowance: the p99 was 296 ms, against 293 before.
 
+## Ten senders rested too long
+After the changes above, `ten_members_that_send_copies_leave_their_disk_to_mail` took 11.3 s for its 60 MB, against a limit of 10 s and 8.9 s before. Quiet swarms had landed in the same hour, so each change was taken out alone.
+
+| seeds 1 to 12 | the test's seed, s | mean, s |
+|---|---|---|
+| before both (`a64002da`) | 8.9 | 9.2 |
+| the same, with the scrub's step of 94 KiB | 9.6 | 9.9 |
+| after both (`574a342a`) | 11.3 | 10.3 |
+| the same, with the scrub's step of 128 KiB | 9.8 | 9.5 |
+| the same, without the allowance for slow disks, or with the old rule for awaited copies | 11.3 | 10.3 |
+
+**The scrub's smaller step cost 0.7 to 0.8 s.** One read is less late than two, so the scrubs rest less and take more of the disk, as was intended. All else, quiet swarms included, moved the mean by 0.3 to 0.4 s, which is near the noise
+of twelve seeds and was not traced further. Neither change alone fails the test's seed. The old code had little room too: it missed the limit on 4 of 20 other seeds.
+
+The room was lost in the senders' rests. A frame is three reads, and each read waits in the queue, so a frame takes about three times what an fsync waits. A receiver's step is one fsync, but both had the same rule.
+In a trace, all ten first frames took nearly 400 ms, and then all ten senders rested for a second together. The disk was idle for about a quarter of the run.
+
+| rule for senders, seeds 1 to 12 | mean and range, s | over 10 s | mail's median; p90; p99, ms |
+|---|---|---|---|
+| factor 4 | 10.3; 8.9 to 11.6 | 6 | 41; 85; 216 |
+| **factor 2** | 9.0; 8.2 to 9.5 | 0 | 41; 101; 227 |
+| factor 4, with a frame judged as two steps | 8.2; 7.6 to 8.9 | 0 | 47; 117; 241 |
+| no rest | 7.2; 6.8 to 7.6 | 0 | 111; 173; 248 |
+| factor 4, and no rest over 500 ms | 10.6; 9.9 to 11.8 | 11 | 41; 99; 219 |
+| factor 4, and 48 for the scrub | 9.8; 8.8 to 11.1 | 3 | 41; 85; 221 |
+
+Waits are means over the seeds. Of the rules that always pass, factor 2 costs mail least, and it leaves the scrub's rule alone. It was then checked on other seeds, and on copies long enough for 32 late steps in a row,
+in case senders that rest less took each other for a slow disk. Mail's waits show no sign of that.
+
+| | 60 MB, seeds 101 to 120: mean and range, s | over 10 s | p90; p99, ms | 300 MB, seeds 101 to 104: mean, s | p90; p99, ms |
+|---|---|---|---|---|---|
+| before both | 9.3; 8.2 to 10.8 | 4 | 85; 224 | 41.8 | 80; 150 |
+| after both | 10.1; 8.9 to 11.6 | 10 | 86; 217 | 45.4 | 85; 159 |
+| **factor 2** | 8.8; 8.0 to 9.6 | 0 | 104; 236 | 39.6 | 100; 170 |
+
+So mail's p90 pays 15 to 20 ms while ten members of one disk send at once. All of these figures are the model's; no real processes ran.
+
 ## Still open
 - The search beyond known damage, and the check each second that a log's last segment is there, still run on the thread. Checkpoints, and the deletion of a whole shard that has moved, are not paced.
 - A disk that mail alone overloads for over half a minute passes for a slow one, and a refill then takes up to half of it until one step is quick.

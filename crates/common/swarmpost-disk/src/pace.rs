@@ -50,8 +50,11 @@ const BULK: Rule = Rule {
 };
 
 impl Pace {
-    /// For copies and the index's tables. An fsync waits about 50 ms behind them.
+    /// For writing copies and the index's tables. An fsync waits about 50 ms behind them.
     pub const BULK: Self = Self::new(BULK);
+    /// For reading a copy. A step is several reads that each wait in the queue, so it overstates what an fsync waits.
+    /// With longer rests, the senders on one disk leave it idle together.
+    pub const SENDING: Self = Self::new(Rule { rest_factor: 2, ..BULK });
     /// For deleting expired mail, where a byte costs far less.
     pub const DELETING: Self = Self::new(Rule { bytes_min: 16 << 20, bytes_max: 1 << 30, ..BULK });
     /// For the scrub, which gives way to all else. Ten of them take about a fifth of a cheap disk.

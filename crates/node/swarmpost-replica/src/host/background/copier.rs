@@ -38,7 +38,7 @@ impl Default for Copier {
             refilled_at: Moment::default(),
             jobs: [None; 2],
             paced_read_at: Moment::default(),
-            pace: Pace::BULK,
+            pace: Pace::SENDING,
             rests_until: Moment::default(),
         }
     }
