@@ -6,6 +6,6 @@ Status: fixed
 
 **Cause.** A home that has gone back to a copy uses its numbers again. If the first new message was not sent and the next arrived, the reader's run grew over the old letter with that number, and took the later time.
 
-**Fix.** Only a saved message can be delivered. A message that is saved under a reused number, and expires unread just before the next arrives, can still be called delivered.
+**Fix.** At first, only a saved message could be delivered. That left one that was saved under a reused number and never fetched. A run now carries [a sum of its messages' marks](../decisions/device/receipts.md#numbers-that-are-used-again), which the sender checks.
 
-**Test.** `regressions/device/unsent_message_is_called_delivered.py`.
+**Test.** `regressions/device/unsent_message_is_called_delivered.py`, and three tests with a copy of a home in mail's `tests/receipts.rs`.

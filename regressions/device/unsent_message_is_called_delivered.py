@@ -17,5 +17,5 @@ reader("sync").must()
 need(reader.send("Amina", "thanks", 60), "no answer is saved")
 sender("sync").must()
 receipts = {line["text"]: line["receipt"] for line in history(sender, reader.address)}
-need(receipts["one"] == "delivered", f"no receipt came: {receipts}")
+need(receipts["three"] == "delivered", f"no receipt came: {receipts}")
 verdict(receipts["unsent"] is None, f"the receipts are {receipts}")

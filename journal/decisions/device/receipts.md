@@ -37,6 +37,23 @@ Three runs, in memory, in the tests' optimized profile, on a machine at a load o
 | list 99 that are delivered | 5.4 to 5.8 ms | 2.4 to 2.9 ms |
 | list 99 urgent replies to corrected messages | 12 to 15 ms | 5.9 to 8.4 ms |
 
+## Numbers that are used again
+
+A home that goes back to a copy cannot tell that it has, and its reader joins old and new letters into one run. So a run carries the sum of its messages' marks, which are hashes of their IDs, and two bytes of the last mark. The sender counts the run only if its own marks give that sum. A wrong sum agrees by chance once in 2^32 times.
+
+| Design | Bytes added to the worst backlog | False "Delivered" in three tests with a copy |
+|---|---|---|
+| numbers and the latest time | 1.3% | 3 |
+| **with a sum and an end** | **1.7%** | 0 |
+| each letter names the one before it (not built) | about 2.0% with 14 bits, by arithmetic | a home would still take a receipt for what its copy wrote later |
+
+The test of random losses still confirms 353 of 353. The CPU times above are from before the sums.
+
+- **A wrong sum does not last.** The sender keeps that receipt, and subtracts it from later ones. Only the messages that it was the first to name stay "Saved", apart from its last.
+  The same happens once on a new device that lacks a deleted message, and for mail that was saved before the upgrade.
+- **The sender keeps about 17 bytes for each message,** until its conversation is emptied: its number, its second and its mark. Without them, one deleted message would spoil its whole run.
+- **A check reads one row for every 32 messages of the run.** We did not time it.
+
 ## Options that lost
 
 **A list of IDs.** It needs no care about numbers that are used twice. But a letter's size would show how many messages it answers, and 2,000 would not fit a head.
@@ -52,6 +69,7 @@ Three runs, in memory, in the tests' optimized profile, on a machine at a load o
 ## Wrong guesses
 
 - At first every letter carried the runs until one had been saved. A batch that is written offline is sealed before that, so it paid the whole 4%. The letter is now chosen when it is written.
-- We expected a run's latest time to guard fully against a home that has gone back to a copy. The old second letter and the new third still make one run, which covers the new second ([N4482](../../../docs/known-issues.md)).
-  Only a saved message now counts as delivered. One that was saved and never arrived is still miscounted. Closing that needs each letter to name the one before it, at a cost to all mail.
+- We expected a run's latest time to guard fully against a home that has gone back to a copy. The old second letter and the new third still make one run, which covers the new second ([N4482](../../bugs/N4482-unsent-message-called-delivered.md)).
+  We then thought that closing it needed each letter to name the one before it. A sum in the receipt is enough.
+- We meant to confirm the last letter of a run with a wrong sum by its time alone. But a new first letter and an old second make a run with the new time, and a new second letter of the same batch has that time too.
 - In five languages "Reply" is the word for answering a roll call. A reply reaches no board, so an order has no such button.

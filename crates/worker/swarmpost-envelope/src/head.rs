@@ -5,7 +5,7 @@ use swarmpost_base::{MailboxId, MessageId, PublicKey, Signature, SigningKey, cod
 use swarmpost_wire::mail::{Item, ItemKind};
 
 use crate::letter::{self, decode_prefix};
-use crate::{Address, Content, DeviceKeys, GroupKeys, Message, OpenError, Packed, Run, SealError, Stamp};
+use crate::{Address, Content, DeviceKeys, GroupKeys, Message, OpenError, Packed, SealError, Stamp, Tally};
 
 /// The high half is the version, and the low half the suite: HPKE to a person, and AES-256-GCM-SIV to a group.
 const FIRST_BYTE: u8 = 0x21;
@@ -57,7 +57,7 @@ pub struct Opened {
     /// Its conversation's timer, as its sender knew it, if one has ever been set.
     pub timer: Option<Timer>,
     /// Its recipient's letters that its sender has had.
-    pub receipts: Vec<Run>,
+    pub receipts: Vec<Tally>,
     /// What it says.
     pub content: Content,
 }
@@ -85,7 +85,7 @@ pub struct Postscript<'a> {
     /// See [`Opened::timer`].
     pub timer: Option<Timer>,
     /// See [`Opened::receipts`].
-    pub receipts: &'a [Run],
+    pub receipts: &'a [Tally],
 }
 
 /// Seals `message` in one go, and uncompressed, so that its size is known. Returns the items to send: any parts, then the head.

@@ -10,7 +10,7 @@ use swarmpost_pack::{Codec, Dictionary, is_preview};
 
 use crate::{
     Address, Content, Kind, Manifest, Message, MessageRef, OpenError, Opened, Packing, Postscript, RUNS_MAX,
-    Run, Stamp, Timer,
+    Run, Stamp, Tally, Timer,
 };
 
 /// How many variants [`Said`] has.
@@ -42,7 +42,9 @@ const TIMER: Extra<Timer> = Extra::new(2);
 /// See [`Message::purpose`]. There is always room for it.
 const PURPOSE: Extra<(u8, Option<MessageRef>)> = Extra::new(4);
 /// See [`Opened::receipts`].
-const RECEIPTS: Extra<Vec<Run>> = Extra::new(5);
+const RECEIPTS: Extra<Vec<Tally>> = Extra::new(6);
+/// The same in mail that still waits.
+const RECEIPTS_WITHOUT_SUMS: Extra<Vec<Run>> = Extra::new(5);
 
 type Endorsement = (PublicKey, Signature);
 
@@ -198,7 +200,9 @@ pub(crate) fn decode(
         (message.kind, message.about) = (Kind::numbered(kind).ok_or(OpenError::Unsupported)?, about);
     }
     let opened = heading.opened(flagged_kind & HAS_CHECKED_ADDRESS != 0, content);
-    let receipts = extras.get(RECEIPTS).filter(|runs| runs.len() <= RUNS_MAX).unwrap_or_default();
+    let without_sums = || Some(extras.get(RECEIPTS_WITHOUT_SUMS)?.into_iter().map(Tally::from).collect());
+    let receipts =
+        extras.get(RECEIPTS).or_else(without_sums).filter(|runs| runs.len() <= RUNS_MAX).unwrap_or_default();
     Ok((
         Opened { record, lag_seconds, message, receipts, timer: extras.get(TIMER), ..opened },
         ENDORSEMENTS.map(|tag| extras.get(tag)),

@@ -33,7 +33,7 @@ pub use kind::{Kind, MessageRef, Rules};
 pub use message::{FILE_NAME_BYTES_MAX, LABEL_BYTES_MAX, Message, OpenError, SealError, Stamp};
 pub use packed::Packed;
 pub use parts::{Manifest, PART_PLAIN_BYTES, Packing};
-pub use run::{RUNS_MAX, Run};
+pub use run::{RUNS_MAX, Run, Tally};
 pub use sketch::Sketch;
 pub use swarmpost_pack::{
     Location, PHOTO_FILE_BYTES_MAX, PhotoError, VOICE_BYTES_MAX, VoiceError, abort_on_other_panics,

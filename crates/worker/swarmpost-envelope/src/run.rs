@@ -1,6 +1,9 @@
 //! A receipt that rides in a letter. Its size does not show how many letters it confirms.
 
+use std::ops::RangeInclusive;
+
 use serde::{Deserialize, Serialize};
+use swarmpost_base::{MessageId, codec};
 
 use crate::Stamp;
 
@@ -44,9 +47,71 @@ impl Run {
         self.device == other.device && self.last > other.last
     }
 
-    /// Both as one, if `next` begins just after it.
-    pub fn followed_by(self, next: Self) -> Option<Self> {
+    /// Its last number alone, with its latest time.
+    pub fn last(self) -> Self {
+        Self { first: self.last, ..self }
+    }
+
+    /// Its device, and its sequence numbers.
+    pub fn numbers(self) -> ([u8; 4], RangeInclusive<u64>) {
+        (self.device, self.first..=self.last)
+    }
+
+    fn followed_by(self, next: Self) -> Option<Self> {
         let both = Self { last: next.last, written_by: self.written_by.max(next.written_by), ..self };
         (self.device == next.device && self.last.checked_add(1) == Some(next.first)).then_some(both)
+    }
+}
+
+/// A run, with the means for its letters' author to check that they are the same letters.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tally {
+    /// The numbers that have arrived.
+    pub run: Run,
+    /// The sum of its letters' marks.
+    sum: [u8; 4],
+    /// The start of its last letter's mark, so that this one can be checked even if the sum differs.
+    end: [u8; 2],
+}
+
+impl Tally {
+    /// The tally of one message. Its mark is a hash of its ID and its number.
+    pub fn of(stamp: Stamp, id: MessageId) -> Self {
+        let [a, b, c, d, ..] = *blake3::hash(&codec::encode(&(id, stamp.sequence))).as_bytes();
+        Self { run: Run::of(stamp), sum: [a, b, c, d], end: [a, b] }
+    }
+
+    /// The sum of its letters' marks, which wraps around.
+    pub fn sum(self) -> u32 {
+        u32::from_le_bytes(self.sum)
+    }
+
+    /// Whether its last letter, which is also its latest, is this one.
+    pub fn ends_with(self, letter: Self) -> bool {
+        self.run.last() == letter.run && self.end == letter.end
+    }
+
+    /// Both as one, if `next` begins just after it.
+    pub fn followed_by(self, next: Self) -> Option<Self> {
+        let sum = self.sum().wrapping_add(next.sum()).to_le_bytes();
+        Some(Self { run: self.run.followed_by(next.run)?, sum, ..next })
+    }
+
+    /// What has been added to `earlier`, if it has grown from that.
+    pub fn since(self, earlier: Self) -> Option<Self> {
+        let (run, old) = (self.run, earlier.run);
+        let sum = self.sum().wrapping_sub(earlier.sum()).to_le_bytes();
+        (run.is_after(old) && run.first == old.first).then(|| Self {
+            run: Run { first: old.last + 1, ..run },
+            sum,
+            ..self
+        })
+    }
+}
+
+/// For letters that have no marks.
+impl From<Run> for Tally {
+    fn from(run: Run) -> Self {
+        Self { run, sum: [0; 4], end: [0; 2] }
     }
 }

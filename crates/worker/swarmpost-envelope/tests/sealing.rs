@@ -100,7 +100,8 @@ fn a_further_delivery_names_its_message_even_in_the_fullest_head() {
             Packed::with_compression(&fullest, false).unwrap().seal_parts(&alice(), &to.mailbox().0, ID);
         let postscript = Postscript {
             is_moving: false,
-            receipts: &[swarmpost_envelope::Run::of(stamp); swarmpost_envelope::RUNS_MAX],
+            receipts: &[swarmpost_envelope::Tally::of(stamp, swarmpost_base::MessageId([7; 16]));
+                swarmpost_envelope::RUNS_MAX],
             record,
             lag_seconds: u32::MAX,
             message: Some(ID),

@@ -1,7 +1,7 @@
 //! Answers what letters ask of people and groups, and what the engine asks of them about a mailbox.
 
 use swarmpost_base::{MailboxId, MessageId, PublicKey, ShardId, SigningKey, WallTime};
-use swarmpost_envelope::{Address, DeviceKeys, MailboxKeys, Opened, Run, Timer};
+use swarmpost_envelope::{Address, DeviceKeys, MailboxKeys, Opened, Tally, Timer};
 use swarmpost_store::{Keys, Mailbox, Record};
 use swarmpost_wire::custody::Stub;
 use swarmpost_wire::mail::{Item, Op};
@@ -115,7 +115,7 @@ impl Gate for Tx<'_> {
         self.timers().to_send(row, record)
     }
 
-    fn receipts_in(&self, row: Row, record: &Record) -> Result<Vec<Run>> {
+    fn receipts_in(&self, row: Row, record: &Record) -> Result<Vec<Tally>> {
         self.runs_to_tell(row, record)
     }
 

@@ -67,6 +67,9 @@ pub(crate) enum Kind {
     TimerDecision,
     Revisions,
     Confirmed,
+    HeldTallies,
+    Marks,
+    Unmatched,
 }
 
 impl<T: Serialize + DeserializeOwned> Table<T> {

@@ -1,7 +1,7 @@
 //! What letters must ask of people and groups: who may come in, and how mail leaves.
 
 use swarmpost_base::{MailboxId, MessageId, PublicKey, ShardId, SigningKey, WallTime};
-use swarmpost_envelope::{Address, DeviceKeys, GroupKeys, MailboxKeys, Opened, Run, Timer};
+use swarmpost_envelope::{Address, DeviceKeys, GroupKeys, MailboxKeys, Opened, Tally, Timer};
 use swarmpost_store::{Mailbox, Record};
 use swarmpost_wire::custody::Stub;
 use swarmpost_wire::mail::{Item, Op};
@@ -91,7 +91,7 @@ pub(crate) trait Gate {
     fn timer_of(&self, row: Row, record: &Record) -> Result<Option<Timer>>;
 
     /// The receipts that ride in it.
-    fn receipts_in(&self, row: Row, record: &Record) -> Result<Vec<Run>>;
+    fn receipts_in(&self, row: Row, record: &Record) -> Result<Vec<Tally>>;
 
     /// Proof of a loss that a shard has yet to own to.
     fn unproved_loss(&self, shard: ShardId) -> Result<Option<Stub>>;

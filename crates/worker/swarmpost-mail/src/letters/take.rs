@@ -1,7 +1,7 @@
 //! The one way in. Whether a letter came by the cursor, ahead of it, from another device or from a backup, it is stored here.
 
 use swarmpost_base::{MailboxId, MessageId, PublicKey, WallTime};
-use swarmpost_envelope::{Run, Timer};
+use swarmpost_envelope::{Tally, Timer};
 use swarmpost_store::{Body, Loss, Phase, Record, Time};
 
 use crate::letters::ahead::Awaited;
@@ -44,7 +44,7 @@ pub(crate) struct Head<'a> {
     pub digest: [u8; 32],
     /// Its conversation's timer, as its author knew it.
     pub timer: Option<Timer>,
-    pub receipts: &'a [Run],
+    pub receipts: &'a [Tally],
 }
 
 /// Where a head was found.

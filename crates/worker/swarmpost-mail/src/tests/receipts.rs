@@ -193,3 +193,61 @@ fn a_cancelled_message_is_not_delivered_though_a_copy_of_the_home_has_used_its_n
     copy.get(&reader.tell("thanks"));
     assert_eq!(copy.receipts(), [None, Some(Delivered)]);
 }
+
+#[test]
+fn saved_mail_that_never_came_is_not_delivered_though_a_copy_of_the_home_has_used_its_number() {
+    let (author, copy, reader) = (author(), author(), reader());
+    reader.get(&author.tell("1"));
+    copy.pass_days(1);
+    copy.with(|tx| Ok([tx.random_id(), tx.random_id(), tx.random_id()]));
+    copy.tell("never fetched");
+    reader.get(&copy.tell("2"));
+    copy.get(&reader.tell("thanks"));
+    assert_eq!(copy.receipts(), [None, Some(Delivered)]);
+
+    reader.get(&[copy.tell("3"), copy.tell("4")].concat());
+    copy.get(&reader.tell("thanks again"));
+    assert_eq!(copy.receipts(), [None, Some(Delivered), Some(Delivered), Some(Delivered)]);
+}
+
+#[test]
+fn a_home_takes_no_receipt_for_what_its_copy_wrote_later() {
+    let (author, copy, reader) = (author(), author(), reader());
+    author.tell("never fetched");
+    copy.pass_days(1);
+    copy.with(|tx| Ok([tx.random_id(), tx.random_id(), tx.random_id()]));
+    reader.get(&copy.tell("1 again"));
+    author.get(&reader.tell("thanks"));
+    assert_eq!(author.receipts(), [None]);
+}
+
+#[test]
+fn a_long_run_is_confirmed_though_some_of_its_messages_are_deleted() {
+    let (author, reader) = (author(), reader());
+    (0..70).for_each(|turn| reader.get(&author.tell(&turn.to_string())));
+    author.with(|tx| tx.delete(Row(40)));
+    author.get(&reader.tell("thanks"));
+    assert_eq!(author.receipts(), [Some(Delivered); 69]);
+}
+
+#[test]
+fn a_run_that_ends_with_an_old_letter_confirms_no_new_one_of_the_same_second() {
+    let (author, copy, reader) = (author(), author(), reader());
+    author.tell("expires");
+    reader.get(&author.tell("2"));
+    copy.pass_days(1);
+    copy.with(|tx| Ok([(); 9].map(|()| tx.random_id())));
+    reader.get(&copy.tell("1 again"));
+    copy.tell("never fetched");
+    copy.get(&reader.tell("thanks"));
+    assert_eq!(copy.receipts()[1], None);
+}
+
+#[test]
+fn a_linked_device_counts_a_receipt_that_came_before_its_messages() {
+    let (author, linked, reader) = (author(), author(), reader());
+    reader.get(&[author.tell("1"), author.tell("2")].concat());
+    linked.get(&reader.tell("thanks"));
+    linked.with(|tx| author.with(|from| Ok(from.devices().hand_history(tx.devices()))));
+    assert_eq!(linked.receipts(), [Some(Delivered); 2]);
+}

@@ -4,23 +4,25 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{PublicKey, WallTime};
-use swarmpost_envelope::{RUNS_MAX, Run};
+use swarmpost_envelope::{RUNS_MAX, Run, Tally};
 use swarmpost_store::Record;
 
 use crate::letters::stored;
 use crate::table::{Kind, Table};
 use crate::{Result, Row, Tx};
 
-pub(super) const HELD: Table<Held> = Table::new(Kind::HeldRuns);
+const HELD: Table<Held> = Table::new(Kind::HeldTallies);
+/// Read until a person has a row in [`HELD`].
+const HELD_WITHOUT_SUMS: Table<Held<Run>> = Table::new(Kind::HeldRuns);
 /// The letter that told may expire unread. Telling in every letter would cost a backlog of short texts 4% more.
 const RETELLING_GAP: Duration = Duration::from_hours(24);
 /// Of the runs that have been told, so many may yet grow, or be told again.
 const TOLD_RUNS_MAX: usize = 4;
 
-#[derive(Default, Serialize, Deserialize)]
-pub(super) struct Held {
+#[derive(Serialize, Deserialize)]
+struct Held<R = Tally> {
     /// The last to change is last. With each, whether its numbers have been used again, so that it cannot be continued.
-    runs: Vec<(Run, bool)>,
+    runs: Vec<(R, bool)>,
     /// A letter from before this row may have left without the last change.
     next_row: i64,
     /// The last letter that was chosen to carry them, and when.
@@ -28,15 +30,15 @@ pub(super) struct Held {
 }
 
 impl Held {
-    fn add(&mut self, mut new: Run) {
-        if let Some(place) = self.runs.iter().position(|(run, _)| run.covers(new)) {
+    fn add(&mut self, mut new: Tally) {
+        if let Some(place) = self.runs.iter().position(|(it, _)| it.run.covers(new.run)) {
             return self.runs[place..].rotate_left(1);
         }
         let mut is_spent = false;
-        self.runs.retain_mut(|(run, spent)| {
-            *spent |= run.has_numbers_of(new);
-            let before = run.followed_by(new).filter(|_| !*spent);
-            let after = new.followed_by(*run).filter(|_| !is_spent);
+        self.runs.retain_mut(|(old, spent)| {
+            *spent |= old.run.has_numbers_of(new.run);
+            let before = old.followed_by(new).filter(|_| !*spent);
+            let after = new.followed_by(*old).filter(|_| !is_spent);
             is_spent |= after.is_some() && *spent;
             before.or(after).map(|both| new = both).is_none()
         });
@@ -54,8 +56,25 @@ impl Held {
 }
 
 impl Tx<'_> {
-    pub(super) fn note_held(&self, person: &PublicKey, letter: Run) -> Result<()> {
-        let mut held = HELD.get(self, &person.0)?.unwrap_or_default();
+    fn held_from(&self, person: &[u8]) -> Result<Option<Held>> {
+        if let Some(held) = HELD.get(self, person)? {
+            return Ok(Some(held));
+        }
+        Ok(HELD_WITHOUT_SUMS.get(self, person)?.map(|Held { runs, next_row, told }| Held {
+            runs: runs.into_iter().map(|(run, is_spent)| (run.into(), is_spent)).collect(),
+            next_row,
+            told,
+        }))
+    }
+
+    pub(super) fn forget_held(&self, person: &PublicKey) -> Result<()> {
+        HELD_WITHOUT_SUMS.remove(self, &person.0)?;
+        HELD.remove(self, &person.0)
+    }
+
+    pub(super) fn note_held(&self, person: &PublicKey, letter: Tally) -> Result<()> {
+        let mut held =
+            self.held_from(&person.0)?.unwrap_or(Held { runs: Vec::new(), next_row: 0, told: None });
         if let Some((by, _)) = held.told
             && by.0 >= held.next_row
             && self.db.outbox().get(by)?.is_none()
@@ -67,15 +86,15 @@ impl Tx<'_> {
     }
 
     /// What rides in a letter that is leaving anyway. Beside a file they cost nothing.
-    pub(crate) fn runs_to_tell(&self, row: Row, record: &Record) -> Result<Vec<Run>> {
-        let held = if self.is_to_another(record) { HELD.get(self, record.mailbox.as_bytes())? } else { None };
+    pub(crate) fn runs_to_tell(&self, row: Row, record: &Record) -> Result<Vec<Tally>> {
+        let held = if self.is_to_another(record) { self.held_from(record.mailbox.as_bytes())? } else { None };
         let held = held.filter(|it| stored::parts(record) > 0 || it.told.is_some_and(|(by, _)| by == row));
         Ok(held.into_iter().flat_map(|it| it.runs).map(|(run, _)| run).collect())
     }
 
     /// Has a new text to a person carry the runs, if they are news. A file may take hours to leave.
     pub(super) fn offer_carrier(&self, row: Row, person: &PublicKey) -> Result<()> {
-        match HELD.get(self, &person.0)? {
+        match self.held_from(&person.0)? {
             Some(held) if held.is_news(self.wall()) => {
                 HELD.put(self, &person.0, &Held { told: Some((row, self.wall())), ..held })
             }

@@ -2,6 +2,7 @@
 //!
 //! Only a person's "Got it" is a letter of its own. Posts have no receipts.
 
+mod checking;
 mod confirmed;
 mod held;
 
@@ -9,8 +10,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{MailboxId, MessageId, PublicKey};
-use swarmpost_envelope::{Address, Kind, Message, Opened, Run};
-use swarmpost_store::{Mailbox, Record, Setting, To};
+use swarmpost_envelope::{Address, Kind, Message, Opened, Run, Stamp, Tally};
+use swarmpost_store::{Body, Mailbox, Record, Setting, To};
 use swarmpost_wire::mail::Page;
 
 use super::witness::Witness;
@@ -110,35 +111,48 @@ impl Tx<'_> {
         matches!(record.to, Some(To::Person)) && record.mailbox != self.identity().mailbox()
     }
 
+    fn note_own_letter(&self, record: &Record) -> Result<()> {
+        let is_marked = self.is_to_another(record) && has_mark(record);
+        if is_marked { self.note_mark(&record.mailbox.0, tally_of(record)) } else { Ok(()) }
+    }
+
     fn is_from_another(&self, record: &Record) -> bool {
         record.to.is_none() && record.mailbox == self.identity().mailbox() && record.from != record.mailbox.0
     }
 }
 
-fn run_of(record: &Record) -> Run {
-    Run::of(stored::stamp(record, false))
+/// Only what a person reads has a mark, since linked devices do not share the other letters.
+fn has_mark(record: &Record) -> bool {
+    stored::rules(record).is_shown && !matches!(record.body, Body::Group(_))
+}
+
+fn tally_at(stamp: Stamp, record: &Record) -> Tally {
+    if has_mark(record) { Tally::of(stamp, record.id) } else { Run::of(stamp).into() }
+}
+
+fn tally_of(record: &Record) -> Tally {
+    tally_at(stored::stamp(record, false), record)
 }
 
 pub(crate) struct Hooks;
 
 impl Feature for Hooks {
     fn taken(&self, tx: &Tx, _: Row, Letter { record, .. }: &Letter, via: Via) -> Result<()> {
+        tx.note_own_letter(record)?;
         // A stranger's hidden letter must leave nothing behind.
         if !tx.is_from_another(record)
             || !stored::rules(record).is_shown && tx.gate().is_request(&record.from)?
         {
             return Ok(());
         }
-        if let Some(head) = via.head().filter(|head| !head.receipts.is_empty()) {
-            tx.note_confirmed(
-                &Address(record.from),
-                head.receipts.iter().map(|run| (*run, Witness::of(record))),
-            )?;
+        for tally in via.head().map_or(&[][..], |head| head.receipts) {
+            tx.check_receipt(&record.from, *tally, Witness::of(record))?;
         }
-        if stored::parts(record) == 0 { tx.note_held(&record.from, run_of(record)) } else { Ok(()) }
+        if stored::parts(record) == 0 { tx.note_held(&record.from, tally_of(record)) } else { Ok(()) }
     }
 
     fn written(&self, tx: &Tx, row: Row, person: &PublicKey, record: &Record) -> Result<()> {
+        tx.note_own_letter(record)?;
         if tx.is_to_another(record) && stored::parts(record) == 0 {
             tx.offer_carrier(row, person)
         } else {
@@ -148,7 +162,7 @@ impl Feature for Hooks {
 
     fn whole(&self, tx: &Tx, row: Row) -> Result<()> {
         let record = tx.listed(row)?.record;
-        if tx.is_from_another(&record) { tx.note_held(&record.from, run_of(&record)) } else { Ok(()) }
+        if tx.is_from_another(&record) { tx.note_held(&record.from, tally_of(&record)) } else { Ok(()) }
     }
 
     /// Its sender has missed the receipt.
@@ -159,7 +173,7 @@ impl Feature for Hooks {
                     && tx.is_from_another(&record)
                     && !tx.lacks_parts(row, &record)? =>
             {
-                tx.note_held(&record.from, Run::of(opened.stamp))
+                tx.note_held(&record.from, tally_at(opened.stamp, &record))
             }
             _ => Ok(()),
         }
@@ -167,11 +181,14 @@ impl Feature for Hooks {
 
     fn saved(&self, tx: &Tx, row: Row) -> Result<()> {
         let Some(record) = tx.intact(row)?.filter(|it| tx.is_to_another(it)) else { return Ok(()) };
+        // It may have been given another number since it was written.
+        tx.note_own_letter(&record)?;
         Ok(tx.db.messages().put(row, &Record { saved_at: Some(tx.wall()), ..record })?)
     }
 
     fn emptied(&self, tx: &Tx, conversation: &PublicKey) -> Result<()> {
-        held::HELD.remove(tx, &conversation.0)?;
+        tx.forget_held(conversation)?;
+        tx.forget_marks(conversation)?;
         confirmed::CONFIRMED.remove(tx, &conversation.0)
     }
 
