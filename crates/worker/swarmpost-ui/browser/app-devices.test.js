@@ -21,7 +21,9 @@ test("a phone is linked by its code, never holds the phrase, and keeps in step",
   await screenshot("app-link");
   laptop.run("device", "link", code);
   await open("Amina");
-  await message("From the laptop").getByText(/Saved|Delivered/).waitFor();
+  await message("From the laptop")
+    .getByText(/Saved|Delivered/)
+    .waitFor();
   await message("An answer").waitFor();
   // It is read only once it has stayed on screen for a moment. Its mark is then ahead of the next text among the copies.
   const unread = async () => (await askCore(page, "GetOverview", {})).conversations[0].unread;

@@ -148,7 +148,10 @@ test("the tab that is used has the mail, and the other goes on when that closes"
   await second.page.close({ runBeforeUnload: false });
   amina.run("send", "Me", "Both came", "--wait");
   await message("Both came").waitFor();
-  for (const text of written) await message(text).getByText(/Saved|Delivered/).waitFor();
+  for (const text of written)
+    await message(text)
+      .getByText(/Saved|Delivered/)
+      .waitFor();
   amina.run("sync");
   assert.deepEqual(texts(amina.run("history", "Me")).sort(), [...written, "Both came"].sort());
 });
@@ -362,7 +365,9 @@ test("a photo is packed here as on a laptop", async (context) => {
   await page.getByLabel("Original").check();
   await write("Mine");
   amina.run("send", "Me", "Hers", "--file", photo, "--wait");
-  await message("Mine").getByText(/Saved|Delivered/).waitFor();
+  await message("Mine")
+    .getByText(/Saved|Delivered/)
+    .waitFor();
   await message("Hers").locator(".picture img.photo").waitFor();
   const digests = await page.evaluate(async () => {
     const { call, history } = await import(new URL("api.js", location.href).href);

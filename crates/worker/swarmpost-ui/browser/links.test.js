@@ -206,7 +206,9 @@ test("after three weeks away, what waited goes, mail has its date, and what expi
   amina.run("send", "Me", "Welcome back", "--wait");
   await page.goto(await world.ui(me.home));
   await open("Amina");
-  await message("Leaving today").getByText(/Saved|Delivered/).waitFor();
+  await message("Leaving today")
+    .getByText(/Saved|Delivered/)
+    .waitFor();
   await message("Leaving today")
     .locator(".meta", { hasText: /\d, \d/ })
     .waitFor();
