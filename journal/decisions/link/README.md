@@ -14,6 +14,7 @@
 - [The tails of bad links](tails-of-bad-links.md)
 - [Driving QUIC ourselves, and simulating the real transport](real-transport.md)
 - [Tests that judged luck](limits-and-luck.md)
+- [What an hour of outages costs](an-hour-of-outages.md)
 - [Telling a dead guard from a bad link](failure-detector.md)
 - [One budget for failure, and knocks before dials](knocks-and-budget.md)
 - [Leaving a guard that is cut off or slow](hampered-guards.md)

@@ -84,6 +84,8 @@ pub(crate) struct Inquiry {
     knocks: BTreeMap<LinkId, Knock>,
     /// How many answers to knocks have been timed, and the least that one took.
     timed: (u32, Duration),
+    /// How long the first answer of all took, if it was to a knock by TCP and no round has left since.
+    first_answer_took: Option<Duration>,
     /// Whether a relay that seemed frozen has answered a ring.
     has_one_woken: bool,
     /// Where each relay answered. The invite may know other addresses for it than the map does.
@@ -110,6 +112,7 @@ impl Inquiry {
             has_knocked_by_tcp: false,
             knocks: BTreeMap::new(),
             timed: (0, Duration::MAX),
+            first_answer_took: None,
             has_one_woken: false,
             doors: BTreeMap::new(),
             answers: BTreeMap::new(),
@@ -227,6 +230,13 @@ impl Inquiry {
     pub(crate) fn ask(&mut self, cx: &mut Context, round: Round) {
         let Round { suspect, mut links, relays, rtt, is_urgent, is_followers, is_wary } = round;
         let (now, age) = (cx.now, cx.now - self.since);
+        // The system repeats a knock by TCP, so a late answer shows an outage's end before any probe has got through.
+        // Where outages are the rule, the guard then has one round trip to answer before witnesses are paid for.
+        let is_back = self.first_answer_took.take().is_some_and(|took| took > timing::handshake(rtt));
+        if let Some(link) = suspect.filter(|link| is_back && !link.tcp && !is_urgent && cx.is_flapping()) {
+            (self.last_round_at, self.round_at) = (now, now + rtt + PROBE_GAP);
+            return probe(cx, link.id);
+        }
         let is_light = self.is_light_round(now);
         let is_tcp_due =
             !is_light && !self.has_udp_answer() && self.vain_rounds > 0 && age >= timing::echo(rtt);
@@ -301,6 +311,8 @@ impl Inquiry {
             self.has_one_woken |= is_ring;
             if !is_ring {
                 self.timed = (self.timed.0 + 1, self.timed.1.min(now - at));
+                let is_first = self.answers.is_empty() && matches!(witness, Witness::Relay { tcp: true, .. });
+                self.first_answer_took = is_first.then(|| now - at);
             }
         }
         if self.answers.is_empty() {

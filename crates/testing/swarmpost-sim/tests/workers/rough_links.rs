@@ -22,6 +22,11 @@ fn open_n521_an_hour_of_outages_is_ridden_out_for_few_bytes() {
     assert_always_within((700..702).map(bytes_up_in_an_hour_of_outages), 59_999);
 }
 
+#[test]
+fn a_late_answer_to_a_knock_after_each_outage_sets_off_no_rounds_of_witnesses() {
+    assert_spread(on_seeds(732..736, |seed| bytes_up_in_an_hour_of_outages(seed) as f64), 75_000.0, &[]);
+}
+
 fn bytes_up_in_an_hour_of_outages(seed: u64) -> u64 {
     let (mut world, profile) = (world(seed, 9, 5), SLOW_LINKS[seed as usize % 2]);
     let (alice, bob) = (worker_on(&mut world, profile), writer(&mut world));
