@@ -4,6 +4,7 @@ mod appointments;
 mod five_seconds;
 mod floods;
 mod hostile;
+mod laggards;
 mod resuming;
 mod returns;
 mod sites;
