@@ -19,7 +19,7 @@ Those were read, with the changed lines of the promises, the threat model and th
 - `an_answer_that_leaves_while_its_devices_sign_out_cannot_is_counted` had been given 10 s more before it read the board. It now judges the first complete board, within five seconds.
 - The simulator's `assert_even` accepted one leader in any swarm. It now does so only where [the rules](../../docs/operator/placement.md#leaders) allow one.
 - N4500: a shard now remembers marked mail only while it lists a loss. The first fix stopped remembering after 90 days, though hand-overs go on, so a later node could have revived mail. After a real loss the flood is still possible, and the threat model has it.
-- N4501: a device's groups now also avoid the leader to which its own subscription will move. No test was found for that.
+- N4501: a device's groups now also avoid the leader to which its own subscription will move. The simulator's `quiet_swarm` tests that.
 
 ## Promises that became narrower
 
@@ -69,5 +69,5 @@ Mail that came back before the upgrade is in no shard's memory, so a late node c
 - **`dead_records_stop_recovery`** is its original, line for line.
 - **`curious`** guesses by three signs of a branch, and cuts the reader short, since slices are gone. Its sample, seed and verdict are the same.
 - **Only the setting changed:** a directory test first waits for its swarms' leaders to gather, a replica test counts two voters' answers for four answers, and the planner's bound on counts is waived only in the new test of skewed shards.
-- **A page's test of two roll calls** now answers the call whose board it reads, where it took whichever came first.
+- **A page's test of two roll calls** now answers the call whose board it reads, where it took whichever came first. `unsent_message_is_called_delivered` keeps its verdict, and takes another message as proof that a receipt came.
 - **Changed to match the product:** the shim of clocks for a node's new timer, "Delivered" beside "Saved", the page's words for an unchecked post, no book that names itself beside a barred one, and a pulse that always writes. The test of letters that wait for another went with that mechanism, which no program had used.
