@@ -1,6 +1,6 @@
 # A second reading of branches, quiet swarms and the tests that changed with them
 
-**The problem.** A test that is replaced must be as strict as before, and no gain may come from a weaker promise. A model that wrote none of the changes read the difference from `a64002da` through `3945d82f`.
+**The problem.** A test that is replaced must be as strict as before, and no gain may come from a weaker promise. A model that wrote none of the changes read the difference from `a64002da` through `9e09af75`.
 All judgements here are model-labelled.
 
 **The method.** One script picked every hunk that removes a line from a test, a script, a scenario, a judge or CI. Another picked the hunks that only add lines inside an existing test, since a longer wait hides there.
