@@ -70,4 +70,4 @@ Mail that came back before the upgrade is in no shard's memory, so a late node c
 - **`curious`** guesses by three signs of a branch, and cuts the reader short, since slices are gone. Its sample, seed and verdict are the same.
 - **Only the setting changed:** a directory test first waits for its swarms' leaders to gather, a replica test counts two voters' answers for four answers, and the planner's bound on counts is waived only in the new test of skewed shards.
 - **A page's test of two roll calls** now answers the call whose board it reads, where it took whichever came first. `unsent_message_is_called_delivered` keeps its verdict, and takes another message as proof that a receipt came.
-- **Changed to match the product:** the shim of clocks for a node's new timer, "Delivered" beside "Saved", the page's words for an unchecked post, no book that names itself beside a barred one, and a pulse that always writes. The test of letters that wait for another went with that mechanism, which no program had used.
+- **Changed to match the product:** a held frame that counts as two pieces in the same order, the shim of clocks for a node's new timer, "Delivered" beside "Saved", the page's words for an unchecked post, no book that names itself beside a barred one, and a pulse that always writes. The test of letters that wait for another went with that mechanism, which no program had used.
