@@ -1,6 +1,7 @@
 //! What the device remembers of the IDs that it has sent under, even after their messages are deleted.
 
 use serde::{Deserialize, Serialize};
+use swarmpost_base::codec::or_default;
 use swarmpost_base::{MessageId, PublicKey};
 
 use crate::{Result, Row, Transaction};
@@ -18,6 +19,12 @@ pub struct Meaning {
     pub device: u32,
     /// See [`crate::Record::sequence`].
     pub sequence: u64,
+    /// Whether a deleted message was urgent.
+    #[serde(deserialize_with = "or_default")]
+    pub was_urgent: bool,
+    /// The timer that a deleted message had.
+    #[serde(deserialize_with = "or_default")]
+    pub timer_seconds: Option<u32>,
 }
 
 /// See [`Transaction::sent`].

@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{MessageId, PublicKey, codec};
 use swarmpost_envelope::{Kind, Message, Packed};
-use swarmpost_store::{Body, Record};
+use swarmpost_store::{Body, Meaning, Record};
 
 use super::witness::Witness;
 use crate::letters::hooks::{Feature, FeatureState};
@@ -130,8 +130,27 @@ impl Subject {
 
     /// The versions that are on this device.
     fn entries(&self, tx: &Tx) -> Result<Vec<Entry>> {
-        let ids = [self.first.id].into_iter().chain(self.all(tx)?.into_iter().map(|it| it.letter.id));
-        ids.filter_map(|id| self.row(tx, id).transpose()).map(|row| tx.entry(row?)).collect()
+        self.ids(tx)?.filter_map(|id| self.row(tx, id).transpose()).map(|row| tx.entry(row?)).collect()
+    }
+
+    fn ids(&self, tx: &Tx) -> Result<impl Iterator<Item = MessageId>> {
+        Ok([self.first.id].into_iter().chain(self.all(tx)?.into_iter().map(|it| it.letter.id)))
+    }
+
+    /// Queues a version that is as urgent as any before it, and lasts no longer, even if those have been deleted.
+    fn post(&self, tx: &Tx, given: &Packed, mut message: Message, id: Option<MessageId>) -> Result<Row> {
+        let mut timers = Vec::new();
+        for entry in self.entries(tx)? {
+            message.urgent |= entry.message.urgent;
+            timers.extend(tx.timers().of(entry.row, entry.id)?);
+        }
+        for meaning in self.ids(tx)?.filter_map(|id| tx.meaning(&self.conversation, id).transpose()) {
+            let Meaning { was_urgent, timer_seconds, .. } = meaning?;
+            message.urgent |= was_urgent;
+            timers.extend(timer_seconds);
+        }
+        let row = tx.post_under(&self.conversation, &given.in_place_of(&message)?, id)?;
+        timers.into_iter().min().map_or(Ok(()), |seconds| tx.timers().limit(row, seconds)).map(|()| row)
     }
 
     fn letter(&self, kind: Kind, text: &str, version: u64) -> Message {
@@ -139,16 +158,12 @@ impl Subject {
         Message { kind, about: Some(self.first), data, ..Message::text(text) }
     }
 
-    /// Queues the next version. It is as urgent as any before it, and lasts no longer.
+    /// Queues the next version.
     fn revise(&self, tx: &Tx, kind: Kind, given: &Packed) -> Result<Row> {
-        let (earlier, Message { text, urgent, .. }) = (self.entries(tx)?, given.message());
+        let Message { text, urgent, .. } = given.message();
         let after = self.standing(tx)?.map_or(0, |last| last.version.saturating_add(1));
-        let urgent = *urgent || earlier.iter().any(|it| it.message.urgent);
-        let message = Message { urgent, ..self.letter(kind, text, after.max(tx.wall().0 / 1000)) };
-        let row = tx.post_under(&self.conversation, &given.in_place_of(&message)?, None)?;
-        for entry in earlier {
-            tx.timers().of(entry.row, entry.id)?.map_or(Ok(()), |seconds| tx.timers().limit(row, seconds))?;
-        }
+        let message = Message { urgent: *urgent, ..self.letter(kind, text, after.max(tx.wall().0 / 1000)) };
+        let row = self.post(tx, given, message, None)?;
         if self.label.is_some() {
             tx.remember_sent(row, &self.conversation, &tx.listed(row)?.record, true)?;
         }
@@ -168,8 +183,7 @@ impl Subject {
             None => tx.meaning(&self.conversation, id)?.is_some_and(|it| sent::says(&it, &current)),
         };
         if is_same {
-            let again = given.in_place_of(&Message { urgent: *urgent, ..current })?;
-            tx.post_under(&self.conversation, &again, Some(id))
+            self.post(tx, given, Message { urgent: *urgent, ..current }, Some(id))
         } else if text.trim().is_empty() || text.len() > CORRECTION_BYTES_MAX || file_name.is_some() {
             Err(InputError::CorrectionSize(CORRECTION_BYTES_MAX).into())
         } else {
@@ -372,8 +386,13 @@ impl Feature for Hooks {
         state.of(table::Kind::Revisions).map_or(Ok(()), |revision| tx.take_revision(revision))
     }
 
-    /// Only its row shows that a revision was cancelled.
+    /// Only its row shows a version's timer, and that a revision was cancelled.
     fn deleting(&self, tx: &Tx, row: Row, conversation: &PublicKey, record: &Record) -> Result<()> {
+        if record.to.is_some()
+            && let Some(seconds) = tx.timers().of(row, record.id)?
+        {
+            tx.remember_timer(row, conversation, record, seconds)?;
+        }
         let Version(subject, Some(_)) = Version::of(*conversation, record) else { return Ok(()) };
         if record.to.is_none()
             || !matches!(tx.entry(row)?.state, State::Cancelled | State::Queued | State::Refused(_))

@@ -29,8 +29,16 @@ impl Tx<'_> {
             (hash_of(record), stored::manifest(record).map(|manifest| short(&manifest.digest)));
         let [content, parts] = [content, parts].map(|hash| hash.filter(|_| may_repeat));
         let parts = parts.or(stored::sketch(record).map(|_| HAD_SKETCH));
-        let meaning = Meaning { row, content, parts, device: record.device, sequence: record.sequence };
-        Ok(self.db.sent().put(&short_hash(&conversation.0, &record.id.0), &meaning)?)
+        let (was_urgent, timer_seconds) = self
+            .meaning(conversation, record.id)?
+            .map_or((false, None), |it| (it.was_urgent, it.timer_seconds));
+        let Record { device, sequence, .. } = *record;
+        let meaning = Meaning { row, content, parts, device, sequence, was_urgent, timer_seconds };
+        self.put_meaning(conversation, record.id, &meaning)
+    }
+
+    fn put_meaning(&self, conversation: &PublicKey, id: MessageId, meaning: &Meaning) -> Result<()> {
+        Ok(self.db.sent().put(&short_hash(&conversation.0, &id.0), meaning)?)
     }
 
     /// Before any of a message is deleted. An outgoing one with a random ID, or of an earlier release, is not yet remembered.
@@ -47,10 +55,40 @@ impl Tx<'_> {
     /// The part of that which keeps nothing from being received.
     pub(crate) fn remember_meaning(&self, row: Row, conversation: &PublicKey, record: &Record) -> Result<()> {
         let is_labelled = matches!(record.body, Body::Chat { label: Some(_), .. });
-        match self.meaning(conversation, record.id)? {
-            None if record.to.is_some() => self.remember_sent(row, conversation, record, is_labelled),
-            _ => Ok(()),
+        if record.to.is_none() {
+            return Ok(());
+        } else if self.meaning(conversation, record.id)?.is_none() {
+            self.remember_sent(row, conversation, record, is_labelled)?;
         }
+        if record.is_urgent() {
+            self.amend_meaning(conversation, record.id, |it| it.was_urgent = true)?;
+        }
+        Ok(())
+    }
+
+    /// Before a sent message that has a timer is deleted.
+    pub(crate) fn remember_timer(
+        &self,
+        row: Row,
+        conversation: &PublicKey,
+        record: &Record,
+        seconds: u32,
+    ) -> Result<()> {
+        self.remember_meaning(row, conversation, record)?;
+        self.amend_meaning(conversation, record.id, |it| {
+            it.timer_seconds = Some(it.timer_seconds.map_or(seconds, |known| known.min(seconds)));
+        })
+    }
+
+    fn amend_meaning(
+        &self,
+        conversation: &PublicKey,
+        id: MessageId,
+        amend: impl FnOnce(&mut Meaning),
+    ) -> Result<()> {
+        let Some(mut meaning) = self.meaning(conversation, id)? else { return Ok(()) };
+        amend(&mut meaning);
+        self.put_meaning(conversation, id, &meaning)
     }
 
     /// Hears that a post of the worker's has been met in its group's mailbox. Returns whether this device wrote it.

@@ -251,3 +251,46 @@ fn a_withdrawal_that_came_unsent_from_a_backup_goes_when_it_is_asked_for_again()
     reader.get(&restored.heads_sent());
     assert!(reader.lines()[0].withdrawn);
 }
+
+#[test]
+fn a_revision_keeps_the_timer_and_urgency_of_versions_that_have_been_deleted() {
+    for (first_is_strict, from_backup) in [(true, false), (false, false), (false, true)] {
+        let (mut author, reader) = (author(), reader());
+        let alert = |author: &Device, message: Message| {
+            let packed = swarmpost_envelope::Packed::new(&message).unwrap();
+            author.with(|tx| tx.post_or_correct(&reader_key(), packed, "alert"))
+        };
+        if !first_is_strict {
+            alert(&author, Message::text(WORDS[0]));
+        }
+        author.with(|tx| tx.set_timer(&reader_key(), 60));
+        let strict = alert(&author, urgent(WORDS[1]));
+        author.with(|tx| tx.set_timer(&reader_key(), 0));
+        reader.get(&author.heads_sent());
+        author.with(|tx| tx.delete(strict));
+        if from_backup {
+            let restored = self::author();
+            restored.take_backup_of(&author);
+            author = restored;
+        }
+        // The feed first repeats itself, which reaches a reader who has missed the alert.
+        for words in [WORDS[1], WORDS[2]] {
+            let row = alert(&author, Message::text(words));
+            let line = author.with(|tx| tx.line(tx.entry(row)?));
+            assert_eq!((line.urgent, line.disappears_after), (true, Some(60)), "{words}");
+            reader.get(&author.heads_sent());
+            author.with(|tx| tx.delete(row));
+        }
+        let last = reader.lines().into_iter().find(|line| !line.superseded).unwrap();
+        assert_eq!((&*last.text, last.urgent, last.disappears_after), (WORDS[2], true, Some(60)));
+    }
+}
+
+#[test]
+fn a_correction_is_urgent_though_its_messages_file_has_been_deleted() {
+    let author = author();
+    let row = author.write(Message { urgent: true, ..photo() });
+    author.heads_sent();
+    author.with(|tx| tx.delete_file(row));
+    assert!(author.with(|tx| tx.entry(tx.correct(row, "a pump")?)).message.urgent);
+}
