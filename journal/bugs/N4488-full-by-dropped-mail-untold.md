@@ -5,3 +5,6 @@ Status: open
 **Found by** a tester (a model), with [features in pairs](../checks/corrections-and-backlogs.md).
 
 With a quota of 3 MB, a reader fetched and dropped six files of 900 kB. The seventh was refused, and its sender was told. The reader's `sync` and `status` said nothing. With the default quota this takes 8 GB within 14 days.
+
+**Cause.** Dropped mail is not the cause: a page's word on room already counts it. The owner is warned when a tenth is left, and here a fifth was, which was less than the file. In a repeat of the trial, one more file of 400 kB was taken, and `sync` and `status` then both warned.
+A tenth of the default quota holds 15 of the largest messages, so there the warning comes first. Its advice to run `drop` does not help when the mail has been dropped already.

@@ -13,7 +13,7 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [A head's size can test a guess at its text](K43-guesses-at-a-text.md)
 - [Worker tests hid targets that the real transport misses](N521-targets-hidden-by-tests.md)
 - [N4488: a mailbox that is full of dropped mail does not warn its owner](N4488-full-by-dropped-mail-untold.md)
-- [N4489: a revision of a message that has gone from its sender's device forgets its timer and urgency](N4489-late-revision-forgets-timer.md)
+- [N4580: a restored device cannot revise a message that was deleted before the backup](N4580-restored-device-cannot-revise-deleted.md)
 
 ## Partly fixed
 
@@ -849,6 +849,7 @@ The older bugs above are not counted. Fixes caused 79 of the new ones: N2061, N2
 - [N4485: a loss revived words that another device had withdrawn](N4485-loss-revives-words-withdrawn-elsewhere.md)
 - [N4486: a withdrawal that had been given up could never be sent](N4486-given-up-withdrawal-never-goes.md)
 - [N4487: an Ogg voice note could name a place](N4487-ogg-voice-note-names-a-place.md)
+- [N4489: a revision of a message that has gone from its sender's device forgets its timer and urgency](N4489-late-revision-forgets-timer.md)
 - [N4490: a withdrawal without a letter hid a message that another device had sent](N4490-withdrawal-of-anothers-send.md)
 
 ## Without a number

@@ -36,7 +36,7 @@ A revoked colleague read nothing new in a team, in `all-staff` or in a private g
 
 ## Left as it is
 
-- N4488 and N4489 are in the [known issues](../../docs/known-issues.md).
+- N4488 is in the [known issues](../../docs/known-issues.md). [N4489](../bugs/N4489-late-revision-forgets-timer.md) was fixed later.
 - A correction that arrives while its author is blocked is discarded like any mail, so the first words stand after an unblock.
 - `send --revise` on a device that has not heard of the first message exits with 2. It works after a `sync`.
 - A member who has been removed cannot withdraw a post. The command exits with 3, but their own device shows the post as withdrawn, beside the refused withdrawal.
