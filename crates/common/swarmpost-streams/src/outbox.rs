@@ -261,7 +261,8 @@ mod tests {
         outbox.push_receipt(2, Class::Backlog, &0u8);
         (0..2).for_each(|_| outbox.push(2, Class::Backlog, &frame, 1));
         outbox.push_receipt(2, Class::Backlog, &0u8);
-        assert_eq!(order(&mut outbox), [2, 1, 2, 2, 2]);
+        // Each of the backlog's two frames is held as two pieces.
+        assert_eq!(order(&mut outbox), [2, 1, 2, 2, 2, 2, 2]);
     }
 
     #[test]
