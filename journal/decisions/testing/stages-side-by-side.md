@@ -58,6 +58,18 @@ The second run had three failures.
 
 With those mended, a cold run on a quiet machine passed on `a64002da`, in 21 min 24 s.
 
+Two later runs, of `60cd059f` and `c38a21b2`, shared the machine with eight developers' builds, at loads of 200 to 600. Both failed, and both were ended before their last stage.
+
+| what failed | cause |
+|---|---|
+| The build for Windows | A worker's command used a type that only the nodes' feature has. Clippy on the workspace cannot see that |
+| `shared_disks::ten_members_that_send_copies_…`, `rough_links::an_hour_of_outages_…` | Both had sat near their limits. The product now has margin in each |
+| Two scripts in `longrun` | The shim of clocks did not know the nodes' new timer |
+| `outbox::a_receipt_passes_…` | It counts pieces, and a held frame had become two |
+| The page's test of two roll calls | The first guess was the order in which the calls arrive, and that was wrong. A call for help answers both, and the test went on once either answer was saved |
+| Two more of the page's tests, and one script | Faults of new features that had been mended meanwhile |
+| `systemd_is_told`, `used_id_blocks_move_posts`, `dns_name_never_tried`, `invite_serves_only_ipv4`, `a_network_starts_from_its_directory_…` | Each failed in one of the two runs, and none was traced. Load is the likely cause |
+
 ## What to know
 
 - Linux shares the cores between sessions first, and niceness counts only within one. Start a run with `setsid` on a machine that has other work, or its builds starve.

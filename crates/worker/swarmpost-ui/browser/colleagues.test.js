@@ -116,13 +116,14 @@ test("two roll calls leave the conversations in reach, and a long Arabic note fi
   );
   assert.ok(shown >= 3, `${shown}`);
 
-  // The two groups' calls arrive in either order, and the board below is that of the later one.
-  await page.locator("#roll-calls section", { hasText: "Depot" }).getByRole("button", { name: "More…" }).click();
+  // A call for help goes to both roll calls in turn, and the board below is that of the later one.
+  const depot = page.locator("#roll-calls section", { hasText: "Depot" });
+  await depot.getByRole("button", { name: "More…" }).click();
   await page.locator("#answer-help").check();
   await page.locator("#answer-note").fill("جريحان ".repeat(70));
   await page.locator("#answer-position").fill("-١٫٦٨، ٢٩٫٢٣");
   await button("Answer").press("Enter");
-  await page.locator("#roll-calls", { hasText: "You need help. That is saved" }).waitFor();
+  await depot.getByText("You need help. That is saved").waitFor();
   assert.notEqual(await page.evaluate(() => document.activeElement?.tagName), "BODY");
   amina.run("sync");
   const { note, position } = amina.run("roll-call", "board", "--find", "جريحان")[1];
