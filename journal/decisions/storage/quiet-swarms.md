@@ -39,7 +39,26 @@ Wakings a second by `bench/node-cpu`, beside the commit before, in one run each 
 | `bench/idle-swarms.toml`: before; now | 946; 474, or 0.50 | 124; 97 |
 | `bench/quiet-swarms.toml`: before; now | 2,934; 2,341, or 0.80 | 853; 736 |
 
-**The whole was not timed on a quiet machine, and the target at the fleet's rate is most likely missed.** The first four levers gave 0.81 of the members' CPU, in one run on a busy machine.
+**All three targets are missed.** `bench/node-cpu` timed a64002da and 574a342a in turn, three times each, on 32 quiet cores. The two scenarios ran side by side, on 20 and 8 of the cores.
+Other changes lie between those commits too, such as the guards' [beats](../relays/beats.md). CPU is in ms a second, and each ratio is of the medians.
+
+| | a64002da | 574a342a | ratio | target |
+|---|---|---|---|---|
+| at the fleet's rate: members' CPU | 360; 325; 323 | 232; 229; 241 | **0.72** | 0.5 |
+| relays' CPU | 121; 110; 108 | 113; 107; 114 | 1.03 | |
+| the directory's CPU | 51; 46; 47 | 35; 34; 36 | 0.73 | |
+| all nodes' CPU | 532; 481; 478 | 380; 371; 390 | **0.79** | 0.6 |
+| members' wakings a second | 3,356; 3,366; 3,346 | 2,392; 2,411; 2,383 | 0.71 | |
+| the median send, in ms | 401; 403; 402 | 397; 394; 395 | 0.98 | |
+| the p99 of sends | 857; 924; 940 | 987; 925; 803 | 1.00 | |
+| the median delivery by push, in ms | 432; 438; 438 | 479; 461; 465 | **1.06** | |
+| idle: members' CPU | 96; 85; 86 | 51; 52; 54 | **0.60** | 0.5 |
+| all nodes' CPU | 145; 129; 129 | 85; 86; 91 | 0.67 | |
+| members' wakings a second | 961; 967; 991 | 494; 493; 495 | 0.51 | |
+
+The median delivery is about 30 ms slower in every run. A likely cause, which was not tested, is that these runs end before subscriptions [move to the leader](#storms).
+The scenario has three times the fleet's share of relays, so its ratio for all nodes is not the fleet's. The first four levers had given 0.81 of the members' CPU, in one run on a busy machine.
+
 The estimate had been 0.46 of the wakings. It counted an fsync as three, where it takes about five, and every member still fsyncs each entry. That is now over two fifths of the wakings, and only one log for a whole node would merge them.
 [A patch](../../experiments/node-levers.patch) and [a script](../../experiments/node-levers.sh) time each lever alone. They have not given figures yet.
 
@@ -66,6 +85,19 @@ Trailing made elections slower, in two ways. The table has the worst gap of twel
 | and a ballot names the voter's last entry, so the winner need not probe | **507** | 1,697 | 1,599 |
 
 A swarm with over 32 shards keeps its leaders spread too, since each election needs two fsyncs on every member. That number is a judgment.
+
+## A power cut
+
+`scenarios/power-cut.toml` failed twice on a starved machine, with the driver late: no mail was lost, but 288 and 79 deliveries missed the five seconds. So it ran after each of the timed runs above, alone on the 32 cores.
+All six runs passed with no violation, and the driver was at most 55 ms late.
+
+| seconds | a64002da | 574a342a |
+|---|---|---|
+| the longest gap in a swarm's acknowledgments, less the 3 s in the dark | 1.13; 1.13; 1.15 | 1.13; 1.10; 1.19 |
+| the worst wait from saved to follower, of 5 allowed | 4.38; 4.33; 4.68 | 3.95; 4.17; 4.06 |
+
+The worst wait has under a second to spare on both commits, so a starved machine can fail either.
+This scenario is no test of gathered leaders: its first cut comes before 20 s have passed, and its swarms are busier than the fleet's.
 
 ## Storms
 
