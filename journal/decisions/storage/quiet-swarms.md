@@ -97,7 +97,7 @@ All six runs passed with no violation, and the driver was at most 55 ms late.
 | the worst wait from saved to follower, of 5 allowed | 4.38; 4.33; 4.68 | 3.95; 4.17; 4.06 |
 
 The worst wait has under a second to spare on both commits, so a starved machine can fail either.
-This scenario is no test of gathered leaders: its first cut comes before 20 s have passed, and its swarms are busier than the fleet's.
+Whether the directory had gathered the leaders by either cut was not checked.
 
 ## Storms
 
