@@ -22,6 +22,7 @@
 - [Disk budgets](disk-budgets.md)
 - [Commands within 100 ms, on a store of 100,000 messages](command-speed.md)
 - [The envelope: every byte against a 384-byte step](envelope.md)
+- [A shorter envelope: three bytes can go safely, so none does](shorter-envelope.md)
 - [Locations: an allow-list, and more than one recipe for a photo](locations.md)
 - [A photo's position inside a document or an archive](locations-in-documents.md)
 - [A chat page that other sites cannot reach](chat-page.md)
