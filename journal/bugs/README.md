@@ -4,6 +4,7 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 
 ## Open
 
+- [N4600: once, a returning node's hand-over did not end within a minute](N4600-hand-over-did-not-end.md)
 - [N4341: after every node has stalled, a request can wait 15 s](N4341-one-request-waits-long-after-a-stall.md)
 - [N4520: a leader that hears its swarm ever later holds up its shard's sends](N4520-leader-that-hears-late-keeps-the-lead.md)
 - [N4340: Firefox without UDP takes 8 s to leave a dead guard](N4340-firefox-without-udp-leaves-a-dead-guard-late.md)
