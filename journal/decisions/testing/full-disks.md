@@ -42,3 +42,8 @@ No promise was broken. All 72 copies were whole and right to the byte, the refil
 **A wrong guess.** The sample was first read in batches, each of which waited for its slowest read. With 2% of hops lost, nearly every batch met the lab's timeout of 15 s, and the sample took 12 minutes.
 
 **For the whole fleet.** Five members of 4.4 GB take 24 GB of such a machine, which leaves no room for a repair. So it takes four to a machine, and a number of shards that the swarms divide.
+
+## A twentieth of the fleet
+
+**The question for separate machines.** With four members of 4.4 GB on each core and 4 GB of memory, is the storm's p99 within 1.25 times that on empty disks? And what does each stage cost, so that the whole fleet's run can be sized?
+One machine here has neither the 450 GB nor so small a cache. The smallest cluster is 24 machines of one core for members, one of eight for relays, two of eight for workers, and one for the checker and the directory.

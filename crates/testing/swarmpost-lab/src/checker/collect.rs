@@ -79,7 +79,8 @@ impl Collector {
             .map(|(&Party { machine, process }, progress)| {
                 let text = format!("machine {machine} ({})", machines.address(machine));
                 // A machine that never started its workers is as bad as one whose workers were lost.
-                if process > 0 || (progress.reached.is_none() && machines.workers.contains(&machine)) {
+                let never_served = progress.reached < Some(Stage::Serving);
+                if process > 0 || (never_served && machines.workers.contains(&machine)) {
                     Record::Problem {
                         text: format!("workers on {text} were lost, so the history is incomplete"),
                     }
@@ -95,6 +96,7 @@ impl Collector {
 
     /// Passes each stage that every process has reached, leaving out those that have been silent for too long.
     pub fn advance(&mut self) {
+        self.excuse_workers_from_stocking();
         let patience = self.context.brief.patience;
         let living = self
             .parties
@@ -115,6 +117,22 @@ impl Collector {
             tally.guards = guards;
             news
         });
+    }
+
+    /// Machines that only run workers have no part in filling the disks, so they need not be running until that is done.
+    fn excuse_workers_from_stocking(&mut self) {
+        let context = self.context.clone();
+        if context.plan.scenario.stock.is_none() || self.tally.borrow().stages.len() > Stage::Stocked as usize
+        {
+            return;
+        }
+        for &machine in &context.brief.machines.workers {
+            if context.places.iter().all(|place| place.0 != machine) {
+                let progress = self.progress(Party { machine, process: 0 });
+                progress.reached = progress.reached.max(Some(Stage::Stocked));
+                progress.heard = Some(Instant::now());
+            }
+        }
     }
 
     fn progress(&mut self, party: Party) -> &mut Progress {
