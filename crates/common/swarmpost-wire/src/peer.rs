@@ -7,6 +7,8 @@ use serde::{Deserialize, Serialize};
 
 /// How long a member keeps a read waiting after [`Back::Queued`], before it refuses it.
 pub const QUEUE_WAIT_MAX: Duration = Duration::from_secs(20);
+/// A [stamped](FrameOf::is_stamped) frame counts as written this long after the last [`FrameOf::Stamp`], at the latest.
+pub const STAMP_GAP: Duration = Duration::from_millis(250);
 
 /// Which of two connections to a peer carries a frame.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -45,6 +47,8 @@ pub enum FrameOf<P> {
     Reach(Reach),
     /// A [`crate::deposits::Slip`] between a shard's leader and a directory node.
     Deposits(P),
+    /// To a relay: the sender's monotonic clock, in microseconds. It shows whether the frames after it come late.
+    Stamp(u64),
 }
 
 impl<P> FrameOf<P> {
@@ -76,12 +80,18 @@ impl<P> FrameOf<P> {
             ),
             Self::Ping => FrameOf::Ping,
             Self::Pong => FrameOf::Pong,
+            Self::Stamp(clock) => FrameOf::Stamp(clock),
             Self::Deposits(payload) => FrameOf::Deposits(convert(payload)),
             Self::Reach(reach) => FrameOf::Reach(reach),
             Self::Replica(payload) => FrameOf::Replica(convert(payload)),
             Self::Member(payload) => FrameOf::Member(convert(payload)),
             Self::Control(payload) => FrameOf::Control(convert(payload)),
         }
+    }
+
+    /// Whether it follows a recent [`FrameOf::Stamp`].
+    pub fn is_stamped(&self) -> bool {
+        matches!(self, Self::Back(..) | Self::Pong)
     }
 
     /// How much of its encoding follows the payload: a flag, or nothing.

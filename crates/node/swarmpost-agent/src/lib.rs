@@ -18,6 +18,7 @@ mod progress;
 mod proofs;
 mod reporting;
 mod soundings;
+mod stamps;
 mod witnessing;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -94,6 +95,7 @@ pub struct Agent<R> {
     clock: clock::FleetClock,
     proofs: proofs::Proofs,
     soundings: soundings::Soundings,
+    stamps: stamps::Stamps,
 }
 
 impl<R: Role> Agent<R> {
@@ -143,6 +145,7 @@ impl<R: Role> Agent<R> {
             machine: Machine::default(),
             proofs: proofs::Proofs::default(),
             soundings: soundings::Soundings::default(),
+            stamps: stamps::Stamps::default(),
         })
     }
 
@@ -189,6 +192,7 @@ impl<R: Role> Agent<R> {
                 _ => {}
             }
         }
+        self.stamps.add(now.moment, out, before);
         Some(result)
     }
 
@@ -391,7 +395,8 @@ impl<R: Role> Service for Agent<R> {
             // An evicted node's frames may have been on their way.
             Event::Peer(from, _) if self.role_of(from).is_none() => {}
             Event::Peer(from, PeerFrame::Ping) => {
-                out.push(Action::Send(from, Channel::Live, PeerFrame::Pong))
+                out.push(Action::Send(from, Channel::Live, PeerFrame::Pong));
+                self.stamps.add(now.moment, out, out.len() - 1);
             }
             Event::Peer(from, PeerFrame::Control(ref bytes)) => {
                 match codec::decode(bytes) {
@@ -418,6 +423,7 @@ impl<R: Role> Service for Agent<R> {
             }
             Event::PeerDown(peer) => {
                 self.gossip.part(peer);
+                self.stamps.forget(peer);
                 self.liaison.stir(now.moment);
                 self.liaison.turn_from(now.moment, peer, None, &mut self.random);
                 self.pass_to_role(now, event, out);
@@ -459,6 +465,8 @@ impl<R: Role> Service for Agent<R> {
         self.start_role_if_due(now, out);
         let role_wake =
             self.with_role(now, out, |role, cx| role.as_mut().map(|role| role.flush(cx))).flatten();
+        let is_member = self.my_role == Some(NodeRole::Storage);
+        self.stamps.turn_due = role_wake.filter(|_| is_member).map(|wake| wake.max(now.moment));
         if now.moment >= self.soundings.next_round() {
             self.soundings.sound(now.moment, |peer| self.gossip.is_connected(peer), &mut self.random, out);
             if self.soundings.has_news() {

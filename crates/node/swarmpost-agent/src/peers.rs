@@ -61,6 +61,7 @@ pub(crate) fn may_send(from: NodeRole, to: NodeRole, frame: &PeerFrame) -> bool 
     use NodeRole::{Directory, Relay, Storage};
     match frame {
         PeerFrame::Ping | PeerFrame::Pong | PeerFrame::Control(_) => true,
+        PeerFrame::Stamp(_) => to == Relay,
         PeerFrame::Forward(..) => matches!((from, to), (Relay, Relay | Storage)),
         PeerFrame::Back(..) => matches!((from, to), (Relay | Storage, Relay)),
         PeerFrame::Replica(_) => matches!((from, to), (Storage, Storage) | (Directory, Directory)),

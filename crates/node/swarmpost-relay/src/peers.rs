@@ -9,7 +9,7 @@ use swarmpost_map::NodeRole;
 use swarmpost_service::Context;
 use swarmpost_wire::peer::{PeerFrame, Reach};
 
-use crate::{NEVER, delays::Delays, pace::Pace, role_of};
+use crate::{NEVER, delays::Delays, lateness::Lateness, pace::Pace, role_of};
 
 const CHECK_EVERY: Duration = Duration::from_millis(250);
 /// A node that owes a reply is pinged after this much silence.
@@ -18,7 +18,7 @@ const PING_AFTER_OWING: Duration = Duration::from_millis(600);
 const PING_AFTER_IDLE: Duration = Duration::from_secs(2);
 /// A ping unanswered for this long steers new circuits away.
 const AVOID_AFTER: Duration = Duration::from_millis(1200);
-/// An avoided node's circuits are dropped after this much silence, so that their readers have new mail within 5 s.
+/// A node's circuits are dropped when nothing has come that it wrote in so long, so that their readers have new mail within 5 s.
 const DROP_AFTER: Duration = Duration::from_millis(3500);
 /// So many pings leave on time even in a crowded fleet, to learn whether it still is.
 const TIMINGS_PER_CHECK: u32 = 4;
@@ -52,8 +52,11 @@ struct Peer {
     reach: Reach,
     /// Whether it has told its reach, or has been asked.
     is_reach_settled: bool,
-    /// When it was last heard, or began to be watched.
+    /// When it wrote what was last heard, or began to be watched.
     quiet_since: Moment,
+    lateness: Lateness,
+    /// How late its last frame came.
+    lag: Duration,
     heard_at: Moment,
     owing_since: Option<Moment>,
     /// When the ping was sent that nothing has followed yet.
@@ -204,17 +207,29 @@ impl Peers {
         }
     }
 
-    pub fn heard(&mut self, node: NodeId, now: Moment, pong: bool) {
+    pub fn heard(&mut self, node: NodeId, now: Moment, frame: &PeerFrame) {
         let peer = self.all.entry(node).or_default();
-        self.has_changed |= peer.avoided;
-        peer.heard_at = now;
-        (peer.avoided, peer.quiet_since, peer.owing_since, peer.pinged_at) = (false, now, None, None);
-        if pong && let Some(took) = peer.pace.note_pong(now) {
+        if let PeerFrame::Stamp(stamp) = *frame {
+            return peer.lateness.note_stamp(now, Moment(stamp));
+        }
+        if *frame == PeerFrame::Pong
+            && let Some(took) = peer.pace.note_pong(now)
+        {
+            peer.lateness.note_pong(now, took);
             let least = peer.round_trip.unwrap_or(Duration::MAX).min(ROUND_TRIP_MAX);
             peer.delay = (now, took.saturating_sub(least));
             self.delays.note(node, now, peer.delay.1);
             peer.round_trip = Some(peer.round_trip.unwrap_or(AVOID_AFTER).min(took));
         }
+        peer.lag = if frame.is_stamped() { peer.lateness.at(now) } else { Duration::ZERO };
+        // To a follower, a node whose frames take so long is as good as dead.
+        if peer.lag >= DROP_AFTER && peer.lag >= DROP_AFTER + self.delays.slack(now) {
+            return;
+        }
+        self.has_changed |= peer.avoided;
+        peer.heard_at = now;
+        peer.quiet_since = peer.quiet_since.max(Moment(now.0 - peer.lag.as_micros() as u64));
+        (peer.avoided, peer.owing_since, peer.pinged_at) = (false, None, None);
     }
 
     pub fn up(&mut self, cx: &mut Context<'_>, node: NodeId) {
@@ -259,9 +274,15 @@ impl Peers {
         self.watched.retain(|&node| {
             let peer = self.all.entry(node).or_default();
             let was_avoided = peer.avoided;
+            if stalled {
+                (peer.lateness, peer.lag) = Default::default();
+            }
             match peer.pinged_at {
                 Some(_) if stalled => peer.pinged_at = Some(now),
-                Some(at) if waited(at) >= AVOID_AFTER && waited(peer.quiet_since) >= DROP_AFTER => {
+                // A pong would be as late as the rest, so it is not waited for.
+                Some(at)
+                    if waited(at) + peer.lag >= AVOID_AFTER && waited(peer.quiet_since) >= DROP_AFTER =>
+                {
                     (peer.avoided, peer.quiet_since) = (true, now);
                     silent.extend(in_use(node).then_some(node));
                     peer.ping(cx, node);

@@ -42,6 +42,8 @@ pub(crate) struct Pipe {
     busy_until: [Duration; 2],
     /// Packets that are being retransmitted into a partition.
     held: Vec<Packet>,
+    /// A stamp, which is written together with the frame after it.
+    stamp: Option<Packet>,
 }
 
 /// One end's view of its connection to a peer.
@@ -201,8 +203,15 @@ impl World {
     }
 
     fn transmit(&mut self, from: NodeId, to: NodeId, packet: Packet) {
+        if matches!(packet.frame, Some((PeerFrame::Stamp(_), _))) {
+            self.pipe(from, to).stamp = Some(packet);
+            return;
+        }
+        let stamp = self.pipe(from, to).stamp.take().filter(|stamp| stamp.connection == packet.connection);
         let delay = self.transit_time(from, to, Channel::Live);
-        self.after(delay, move |world| world.arrive(from, to, packet));
+        self.after(delay, move |world| {
+            stamp.into_iter().chain([packet]).for_each(|it| world.arrive(from, to, it))
+        });
     }
 
     fn arrive(&mut self, from: NodeId, to: NodeId, packet: Packet) {

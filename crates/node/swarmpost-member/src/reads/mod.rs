@@ -48,9 +48,6 @@ const TURN_BYTES: usize = 2048;
 /// How long subscriptions last once a review has found their shard stale, which is within 2.25 s of a cut. It is enough for
 /// an election, or to recover from a stall, and leaves a reader 2 s of the promised 5 to get its mail elsewhere.
 const STALE_SUBSCRIPTION_MAX: Duration = Duration::from_millis(750);
-/// A member that has stood still for this long, while its shard went on, allows no such time. A second stall would break
-/// the promise, and its one turn in between shows the middles that it is alive.
-const STALL_MAX: Duration = Duration::from_millis(2100);
 
 /// A middle pings a member that carries its subscriptions after 2 s of silence. Speaking first, to all middles in one tick,
 /// takes half the frames, and wakes this node for none.
@@ -322,7 +319,7 @@ impl Reads {
     /// Keeps followed shards fresh, closes subscriptions where that fails, and lets waiting readers time out.
     fn review(&mut self, cx: &mut Context<'_>, shards: &mut Shards, totals: &mut Totals) {
         let now = cx.now.moment;
-        let has_stalled = now - mem::replace(&mut self.next_review, next_tick(now)) >= STALL_MAX;
+        self.next_review = next_tick(now);
         self.audiences
             .retain(|_, audience| !audience.followers.is_empty() || !audience.awaiting_freshness.is_empty());
         self.show_life(cx);
@@ -332,14 +329,11 @@ impl Reads {
             shards.replicas.follow(cx.now, shard, audience.topics());
             let applied = shards.held.get(&shard).and_then(Shard::serving).map(|ledger| ledger.applied());
             let is_wanted = |entry: &[u8]| Command::concerns(entry, |mailbox| audience.follows(mailbox));
-            let is_left_behind = has_stalled && shards.replicas.last_index(shard) > applied;
             match applied.map(|applied| {
                 shards.replicas.freshness_since(cx.now, shard, applied, Moment::default(), is_wanted)
             }) {
                 Some(Freshness::Fresh) => audience.stale_since = None,
-                Some(_)
-                    if now - *audience.stale_since.get_or_insert(now) < STALE_SUBSCRIPTION_MAX
-                        && !is_left_behind => {}
+                Some(_) if now - *audience.stale_since.get_or_insert(now) < STALE_SUBSCRIPTION_MAX => {}
                 _ => closed.extend(audience.followers.iter().map(|&(_, key)| key)),
             }
         }

@@ -48,6 +48,7 @@ impl ShardCopy {
             || node.stutter.is_on(node.now)
             || self.is_ailing(node.now)
             || !self.reaches_majority(node)
+            || !rule::is_majority(&self.membership, |voter| !node.peers.is_late(voter))
     }
 
     /// Otherwise a handover to this copy would only interrupt the leader.

@@ -1,4 +1,4 @@
-//! A follower leaves a member that seems alive, but cannot show new mail within five seconds.
+//! A follower leaves a node that seems alive, but cannot show new mail within five seconds.
 
 use std::ops::Range;
 
@@ -6,9 +6,9 @@ use super::*;
 
 const TENTH: Duration = Duration::from_millis(100);
 
-/// The longest that a saved text waits to be shown. `fault` is called each tenth of a second, with the member that
-/// held the subscription at first. That member leads the shard in even phases.
-fn longest_wait(phase: u32, fault: impl Fn(&mut World, NodeId, u32)) -> Duration {
+/// The longest that a saved text waits to be shown. `fault` is called each tenth of a second, with the guard, middle and
+/// member that held the subscription at first. That member leads the shard in even phases.
+fn longest_wait(phase: u32, fault: impl Fn(&mut World, [NodeId; 3], u32)) -> Duration {
     let mut world = world_of(4342 + u64::from(phase), Layout { storage: 6, shards: 4, ..Layout::default() });
     let (alice, bob) = (worker_on(&mut world, LAN), writer(&mut world));
     if phase % 2 == 1 {
@@ -18,10 +18,10 @@ fn longest_wait(phase: u32, fault: impl Fn(&mut World, NodeId, u32)) -> Duration
     }
     text(&mut world, bob, alice);
     world.run(3 * SECOND + phase * TENTH);
-    let [_, _, member] = last_path(&world, alice);
+    let path = last_path(&world, alice);
     let (mut unshown, mut saved_at, mut longest) = (Vec::new(), BTreeMap::new(), Duration::ZERO);
     for step in 0..170 {
-        fault(&mut world, member, step);
+        fault(&mut world, path, step);
         if step % 5 == 0 && step < 100 {
             unshown.push(text(&mut world, bob, alice));
         }
@@ -37,7 +37,7 @@ fn longest_wait(phase: u32, fault: impl Fn(&mut World, NodeId, u32)) -> Duration
 }
 
 #[track_caller]
-fn assert_shown_in_time(phases: Range<u32>, fault: impl Fn(&mut World, NodeId, u32)) {
+fn assert_shown_in_time(phases: Range<u32>, fault: impl Fn(&mut World, [NodeId; 3], u32)) {
     let waits = Vec::from_iter(phases.map(|phase| longest_wait(phase, &fault)));
     assert!(waits.iter().all(|wait| *wait <= 5 * SECOND), "over five seconds: {waits:?}");
 }
@@ -53,17 +53,17 @@ fn stalls(world: &mut World, member: NodeId, step: u32, tenths: u32) {
 
 #[test]
 fn a_member_that_stalls_again_and_again_is_left() {
-    assert_shown_in_time(10..14, |world, member, step| stalls(world, member, step, 30));
+    assert_shown_in_time(10..14, |world, [.., member], step| stalls(world, member, step, 30));
 }
 
 #[test]
 fn a_member_whose_disk_is_slow_is_left() {
-    assert_shown_in_time(0..2, |world, member, _| world.slow_disk(member, 8 * SECOND));
+    assert_shown_in_time(0..2, |world, [.., member], _| world.slow_disk(member, 8 * SECOND));
 }
 
 #[test]
 fn a_member_that_hears_its_swarm_late_is_left() {
-    assert_shown_in_time(0..2, |world, member, _| {
+    assert_shown_in_time(0..2, |world, [.., member], _| {
         let others = world.nodes(NodeRole::Storage).into_iter().filter(|other| *other != member);
         others.for_each(|other| world.delay(other, member, 4 * SECOND));
     });
@@ -71,9 +71,54 @@ fn a_member_that_hears_its_swarm_late_is_left() {
 
 /// Its frames take ever longer to reach the middles, and never stop.
 #[test]
-#[should_panic(expected = "over five seconds")]
-fn open_n4342_a_member_whose_replies_fall_ever_further_behind_is_left() {
-    assert_shown_in_time(0..1, |world, member, step| {
-        relays(world, Duty::Middle).into_iter().for_each(|middle| world.delay(member, middle, step * TENTH));
+fn a_member_whose_replies_fall_ever_further_behind_is_left() {
+    for growth in [TENTH * 6 / 10, TENTH, 3 * TENTH] {
+        assert_shown_in_time(0..4, |world, [.., member], step| {
+            relays(world, Duty::Middle).into_iter().for_each(|it| world.delay(member, it, step * growth));
+        });
+    }
+}
+
+#[test]
+fn a_middle_whose_replies_fall_ever_further_behind_is_left() {
+    for growth in [TENTH * 6 / 10, TENTH, 3 * TENTH] {
+        assert_shown_in_time(0..4, |world, [guard, middle, _], step| {
+            world.delay(middle, guard, step * growth)
+        });
+    }
+}
+
+#[test]
+fn a_middle_that_hears_every_member_ever_later_is_left() {
+    assert_shown_in_time(0..4, |world, [_, middle, _], step| {
+        world.nodes(NodeRole::Storage).into_iter().for_each(|it| world.delay(it, middle, step * TENTH));
     });
+}
+
+#[test]
+fn a_guard_that_hears_every_middle_ever_later_is_left() {
+    assert_shown_in_time(0..4, |world, [guard, ..], step| {
+        relays(world, Duty::Middle).into_iter().for_each(|it| world.delay(it, guard, step * TENTH));
+    });
+}
+
+#[test]
+fn a_leader_that_hears_its_swarm_ever_later_gives_up_the_lead() {
+    for growth in [TENTH * 3 / 10, TENTH * 15 / 10] {
+        assert_shown_in_time(0..4, |world, [.., member], step| {
+            let others = world.nodes(NodeRole::Storage).into_iter().filter(|other| *other != member);
+            others.for_each(|other| world.delay(other, member, step * growth));
+        });
+    }
+}
+
+#[test]
+fn a_member_whose_stalls_are_uneven_is_left() {
+    for turns in [&[0, 20][..], &[0, 12, 20], &[0, 9, 18]] {
+        assert_shown_in_time(0..8, |world, [.., member], step| {
+            if turns.contains(&(step % 53)) {
+                stalls(world, member, 0, 1);
+            }
+        });
+    }
 }
