@@ -10,8 +10,6 @@ use swarmpost_wire::report::{CopyHealth, NodeReport, RoundTrips, ShardReport, re
 use crate::{hindrances::HindranceNews, silences::Silences};
 
 const LOAD_MEMORY: Duration = Duration::from_secs(60);
-/// The share of that for which a new leader listens before it calls a load low.
-const LOAD_KNOWN_AFTER: f64 = 1.0 / 3.0;
 /// A load is lasting once it has held for a whole one of these, and since. No storm is that long.
 const LOAD_PERIOD: Duration = Duration::from_mins(5);
 /// How long a running node may take to learn that it has been admitted.
@@ -31,8 +29,6 @@ pub(crate) struct Fleet {
     sightings: BTreeMap<NodeId, Sighting>,
     /// The nodes whose reports this leader does not hear. See [`crate::admin::Request::Shun`].
     pub shunned: Vec<NodeId>,
-    /// When nodes last said that they were overloaded.
-    pub overloaded_at: BTreeMap<NodeId, Moment>,
     /// What guards have asked to have published.
     pub web_keys: BTreeMap<NodeId, WebKey>,
     /// When this leader first saw each node in the roster. Nothing was expected of it before.
@@ -89,7 +85,6 @@ impl Fleet {
             hindrances: HindranceNews::default(),
             silences: Silences::default(),
             shunned: Vec::new(),
-            overloaded_at: BTreeMap::new(),
             web_keys: BTreeMap::new(),
             listed_since: roster.nodes.keys().map(|&node| (node, now)).collect(),
             lost_in: BTreeMap::new(),
@@ -222,7 +217,6 @@ impl Fleet {
         self.now = now;
         self.patience = patience(roster);
         self.sightings.retain(|node, _| roster.nodes.contains_key(node));
-        self.overloaded_at.retain(|node, _| roster.nodes.contains_key(node));
         self.listed_since = roster.nodes.keys().map(|&node| (node, self.listed_since(node))).collect();
         let lost = roster.nodes.iter().filter(|(_, record)| record.state == NodeState::Lost);
         self.lost_in =
@@ -356,12 +350,6 @@ impl Fleet {
 
     pub fn load(&self, shard: ShardId) -> f64 {
         self.loads[shard.0 as usize]
-    }
-
-    /// The same without the bias of a leader that is new, once it has listened for long enough.
-    pub fn known_load(&self, shard: ShardId) -> Option<f64> {
-        let listened = (self.now - self.listening_since).div_duration_f64(LOAD_MEMORY);
-        (listened >= LOAD_KNOWN_AFTER).then(|| self.load(shard) / (1.0 - (-listened).exp()))
     }
 
     /// The part of the shard's load that is too new to be lasting.

@@ -65,6 +65,8 @@ pub(crate) struct Office {
     given_up: BTreeSet<NodeId>,
     /// The nodes that the signers were last asked about, and when.
     doubted: (BTreeSet<NodeId>, Moment),
+    /// When nodes last said that they were overloaded.
+    overloaded: BTreeMap<NodeId, Moment>,
 }
 
 /// One of the operator's calls.
@@ -143,6 +145,7 @@ impl Office {
             began: None,
             given_up: BTreeSet::new(),
             doubted: Default::default(),
+            overloaded: BTreeMap::new(),
         }
     }
 
@@ -225,7 +228,7 @@ impl Office {
     }
 
     pub fn note_overload(&mut self, now: Moment, node: NodeId) {
-        self.fleet.overloaded_at.insert(node, now);
+        self.overloaded.insert(node, now);
     }
 
     pub fn holds_version(&mut self, node: NodeId, version: u64) {
@@ -302,12 +305,8 @@ impl Office {
         match asked.request {
             Request::Status => answer(cx, asked.call, &self.status(cx, state).into()),
             Request::Overloaded => {
-                let recent = self
-                    .fleet
-                    .overloaded_at
-                    .iter()
-                    .filter(|(_, at)| cx.now.moment - **at < OVERLOAD_SHOWN_FOR);
-                let nodes = recent.map(|(node, _)| *node).collect();
+                self.overloaded.retain(|_, at| cx.now.moment - *at < OVERLOAD_SHOWN_FOR);
+                let nodes = self.overloaded.keys().copied().collect();
                 answer(cx, asked.call, &Answer::Good(Response::Overloaded(nodes)));
             }
             // The fleet may yet bring it a later map.

@@ -19,7 +19,6 @@ use crate::{fleet::Fleet, state::State, steward::Steward, survey};
 
 mod departures;
 mod disks;
-mod leaders;
 mod losses;
 mod outlook;
 mod sites;

@@ -16,7 +16,6 @@ mod incarnations;
 mod membership;
 mod node;
 mod peers;
-mod quiet;
 mod recorded;
 mod reserve_file;
 mod rule;

@@ -6,7 +6,6 @@ use swarmpost_base::{Moment, NodeId, Random};
 use swarmpost_service::Confirmed;
 
 use crate::peers::Peers;
-use crate::quiet::Quiet;
 use crate::reserve_file::ReserveFile;
 use crate::stutter::Stutter;
 use crate::watermark::Watermarks;
@@ -18,7 +17,6 @@ pub struct Node {
     pub now: Moment,
     pub random: Random,
     pub peers: Peers,
-    pub quiet: Quiet,
     pub lost: BTreeSet<NodeId>,
     pub plan_version: u64,
     /// Whether the directory has yet to show that it has these plans. They may have come with one node's later backup.

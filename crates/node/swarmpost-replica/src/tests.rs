@@ -17,7 +17,7 @@ mod quiet;
 mod random;
 mod reads;
 mod released;
+mod resting;
 mod shared_disks;
 mod stops;
 mod suspects;
-mod trailers;

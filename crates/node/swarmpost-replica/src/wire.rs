@@ -29,14 +29,25 @@ pub struct Header {
     /// Whether it came on the connection for copies, where it may be late.
     pub is_copy: bool,
     pub wants_pulses: bool,
-    /// Whether rare pulses will do for the sender. If both ends say so, they are rare both ways.
-    pub rests: bool,
+    pub ease: Ease,
     pub stopping: bool,
     pub disk_full: bool,
     /// How much of its copies the receiver may have in flight to the sender, in KiB. One frame is always allowed.
     pub copy_credit: u16,
     /// How much of this frame's copies is outside every pace, in KiB.
     pub unpaced: u16,
+}
+
+/// How closely a frame's sender watches its swarm, and the receiver.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Ease {
+    /// Something is or has lately been amiss, so every member must watch every other.
+    #[default]
+    Alert,
+    /// It sees nothing amiss, and watches the receiver.
+    Calm,
+    /// It sees nothing amiss, and rare pulses from the receiver will do.
+    Resting,
 }
 
 /// One message about one group.

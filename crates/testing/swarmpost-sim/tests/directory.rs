@@ -39,14 +39,6 @@ fn count<K: Ord>(keys: impl Iterator<Item = K>) -> BTreeMap<K, usize> {
     counts
 }
 
-/// A new network's map changes once more, when its swarms have proved quiet.
-fn gather_leaders(world: &mut World) {
-    world.wait_for("one leader for each swarm", MINUTE, |world| {
-        let map = &world.network().map;
-        count(map.shards.iter().map(|placement| placement.leader)).len() == map.swarms.len()
-    });
-}
-
 fn assert_even(network: &Network) {
     let map = &network.map;
     let shares = count(map.shards.iter().map(|placement| placement.swarm));
@@ -55,11 +47,7 @@ fn assert_even(network: &Network) {
         assert!((5..=7).contains(&members.len()), "{swarm} has {members:?}");
         assert!(shares[swarm] * map.swarms.len() * 4 <= map.shards.len() * 5, "{shares:?}");
         let leads: BTreeSet<_> = members.iter().map(|member| led.get(member).copied().unwrap_or(0)).collect();
-        let has_one_leader = map.swarms.len() >= 3 && shares[swarm] <= 32 && leads.contains(&shares[swarm]);
-        assert!(
-            has_one_leader || leads.last().unwrap() - leads.first().unwrap() <= 1,
-            "{swarm} leads {leads:?}"
-        );
+        assert!(leads.last().unwrap() - leads.first().unwrap() <= 1, "{swarm} leads {leads:?}");
     }
     for (shard, plan) in (0..).map(ShardId).zip(&network.roster.shards) {
         assert_eq!((&plan.holders[..], &plan.target[..]), (map.members(shard), map.members(shard)));
@@ -159,7 +147,6 @@ fn a_member_is_replaced_only_after_replace_after_and_rejoins_if_it_returns() {
 #[test]
 fn a_directory_that_loses_sight_of_the_fleet_replaces_nobody() {
     let mut world = World::new(6, layout(18, 6));
-    gather_leaders(&mut world);
     let unseen: Vec<_> = world.nodes(NodeRole::Storage).into_iter().step_by(2).collect();
     let before = world.network().map.clone();
     world.partition(&world.nodes(NodeRole::Directory), &unseen);

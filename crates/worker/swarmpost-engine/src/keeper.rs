@@ -30,7 +30,7 @@ const NOTICES_STALLED_MAX: usize = 4096;
 /// After so many, a list that is called stale may not be changing at all, and is left to rest.
 const RACES_MAX: u8 = 3;
 /// Up to 1,024 members.
-pub(crate) const SHELVES_OF_SMALL_GROUP: u32 = 5;
+const SHELVES_OF_SMALL_GROUP: u32 = 5;
 /// Some work falls due by the calendar.
 const LOOK_INTERVAL: Duration = Duration::from_hours(1);
 /// A change to a group waits no longer than this for the admin's own mail.

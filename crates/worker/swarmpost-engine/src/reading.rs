@@ -186,8 +186,7 @@ impl Reading {
     ) -> Option<Moment> {
         if let Some(open) = &self.front.open {
             let resting_since = open.resting_since?;
-            let settles_at = open.settles_at.filter(|_| !self.is_ahead);
-            return Some(self.wanted_since.or(settles_at).unwrap_or(resting_since + RESUBSCRIBE_AFTER));
+            return Some(self.wanted_since.unwrap_or(resting_since + RESUBSCRIBE_AFTER));
         }
         let at = match (mode, self.finished_at(network)) {
             (Receive::Poll(interval), Some(last)) if self.wanted_since.is_none() => {

@@ -123,7 +123,7 @@ impl ShardCopy {
         self.election.due = Some(node.now + self.wait_for_turn(node));
     }
 
-    /// A voter that trailed the lost leader cannot win, so those that have more do not wait out its turn. They keep their order.
+    /// A voter that lacks the lost leader's last entries cannot win, so the others do not wait out its turn. They keep their order.
     fn bring_turn_forward(&mut self, node: &Node) {
         if self.election.backed.is_none() {
             self.election.due =

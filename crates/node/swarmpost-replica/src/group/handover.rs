@@ -129,7 +129,6 @@ impl ShardCopy {
     }
 
     pub(super) fn begin_handover(&mut self, node: &mut Node, heir: NodeId) {
-        node.quiet.call_on_trailers(&mut node.peers);
         let deadline = node.now + HANDOVER_MAX + 4 * self.round_trip(node);
         if let Some(leadership) = &mut self.leadership {
             leadership.handover = Some(Handover { heir, deadline, is_invited: false });

@@ -84,9 +84,7 @@ impl ShardCopy {
             overdue_at: Some(overdue_at),
             answers,
         });
-        // If this member trails, the leader's answer brings the entries that the others will name.
-        let leader = node.quiet.leader.filter(|leader| *leader != self.me && !asked.contains(leader));
-        asked.iter().chain(&leader).for_each(|&voter| self.send(node, voter, Body::AskLast { id }));
+        asked.iter().for_each(|&voter| self.send(node, voter, Body::AskLast { id }));
         node.peers.round_trip(asked.into_iter())
     }
 

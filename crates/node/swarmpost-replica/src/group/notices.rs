@@ -8,7 +8,7 @@ use swarmpost_base::NodeId;
 
 use super::ShardCopy;
 use crate::node::Node;
-use crate::wire::{Append, Body};
+use crate::wire::Body;
 use crate::{KIND_DATA, READ_FRESHNESS, Topics};
 
 /// A longer stretch of entries is not searched for a topic.
@@ -41,14 +41,6 @@ pub struct Notices {
 impl Notices {
     pub fn note_proposed(&mut self, index: u64, topic: Option<Topics>) {
         self.proposed.extend(topic.map(|topic| (index, topic)));
-    }
-
-    /// The topics of the `count` entries after `previous`, unless there are none, or one concerns every member.
-    fn topics_after(&self, previous: u64, count: usize) -> Option<Topics> {
-        let first = self.proposed.partition_point(|(index, _)| *index <= previous);
-        let (last, _) = self.proposed.get(first + count.checked_sub(1)?)?;
-        let topics = self.proposed.range(first..first + count).map(|(_, topic)| *topic);
-        topics.reduce(|all, topic| all | topic).filter(|_| *last == previous + count as u64)
     }
 
     pub fn are_taken_through(&self, committed: u64) -> bool {
@@ -109,16 +101,6 @@ impl ShardCopy {
     pub(super) fn awaits_notice(&self, node: &Node, id: NodeId, topics: Option<Topics>) -> bool {
         let Some((member, topics)) = self.member(id).zip(topics) else { return true };
         node.peers.stopping || node.now < member.prompt_until || member.followed & topics != Topics::NONE
-    }
-
-    /// The same for the entries themselves.
-    pub(super) fn awaits_entries(&self, node: &Node, id: NodeId, append: &Append) -> bool {
-        let topics = |notices: &Notices| notices.topics_after(append.previous.index, append.entries.len());
-        self.awaits_notice(
-            node,
-            id,
-            self.leadership.as_ref().and_then(|leadership| topics(&leadership.notices)),
-        )
     }
 
     /// The next leader may then be unable to commit, and mail whose notice died with this one would be unreadable.

@@ -18,7 +18,7 @@ use crate::{KIND_DATA, KIND_MEMBERSHIP, READ_FRESHNESS, Topics};
 const CHECK_PERIOD: Duration = Duration::from_millis(400);
 /// In a quiet swarm, where a question may need a frame of its own, it asks at every whole one of these.
 const QUIET_CHECK_PERIOD: Duration = Duration::from_secs(1);
-/// For so long after a routine poll, a quiet swarm's leader keeps a proof ready for the next.
+/// For so long after a routine poll, a quiet swarm's member keeps a proof ready for the next.
 const POLL_MEMORY: Duration = Duration::from_secs(10);
 /// No more entries than this are looked at for a reader, while none can be committed.
 const UNDECIDED_ENTRIES_MAX: usize = 256;
@@ -66,18 +66,18 @@ impl ShardCopy {
         let now = node.now;
         if let Some(leader) = self.leader() {
             self.peer_checks.led_at =
-                node.peers.heard_at(leader).filter(|_| leader != self.me).unwrap_or(now);
+                node.peers.vouched_at(now, leader).filter(|_| leader != self.me).unwrap_or(now);
         }
         self.peer_checks.recent.retain(|check| now - check.asked_at <= READ_FRESHNESS);
         // The reader that a headcount served has most likely gone.
         self.peer_checks.is_wanted &=
             self.headcounts.proof.is_none_or(|proof| now - proof.asked_at >= CHECK_PERIOD);
         let period = |at: Moment| at.0 / QUIET_CHECK_PERIOD.as_micros() as u64;
-        let is_due = self.peer_checks.recent.back().is_none_or(|check| match node.quiet.leader {
-            Some(_) => period(now) > period(check.asked_at),
-            None => now - check.asked_at >= CHECK_PERIOD,
+        let is_due = self.peer_checks.recent.back().is_none_or(|check| match node.peers.is_resting() {
+            true => period(now) > period(check.asked_at),
+            false => now - check.asked_at >= CHECK_PERIOD,
         });
-        let expects_polls = node.quiet.leader == Some(self.me) && now < self.peer_checks.expects_polls_until;
+        let expects_polls = node.peers.is_resting() && now < self.peer_checks.expects_polls_until;
         if !is_due
             || !(std::mem::take(&mut self.peer_checks.is_wanted) || self.following.is_any() || expects_polls)
         {
@@ -87,7 +87,7 @@ impl ShardCopy {
         let answers = [(self.me, (self.standing, self.last_storable()))].into();
         self.peer_checks.last_id = id;
         self.peer_checks.recent.push_back(Check { id, asked_at: now, followed, answers });
-        let enough = node.quiet.leader.and_then(|leader| self.nearest_majority(node, Some(leader)));
+        let enough = self.nearest_majority(node, self.leader()).filter(|_| node.peers.is_resting());
         let all = || self.membership.all_voters().filter(|voter| *voter != self.me).collect();
         for voter in enough.unwrap_or_else(all) {
             self.send_later(node, voter, Body::AskLast { id });
@@ -106,9 +106,7 @@ impl ShardCopy {
             return self.send(node, from, Body::LastAt { id, last });
         }
         self.send_later(node, from, Body::Last { id, index: last.index });
-        if !self.raft.commit_to_current_term()
-            || (node.quiet.leader.is_some() && last.index > self.committed())
-        {
+        if !self.raft.commit_to_current_term() || (node.peers.is_resting() && last.index > self.committed()) {
             self.send_later(node, from, Body::LastAt { id, last });
         }
     }

@@ -128,7 +128,7 @@ impl ShardCopy {
         let newest = self.reads.answers.back().filter(usable);
         let counted = self.counted_since(now, since).filter(|_| !lacks_notice);
         let vouched = if lacks_notice { None } else { self.voters_word(node, applied, since, is_wanted) };
-        let overdue = if node.quiet.leader.is_some() { QUIET_PEER_CHECK_OVERDUE } else { PEER_CHECK_OVERDUE };
+        let overdue = if node.peers.is_resting() { QUIET_PEER_CHECK_OVERDUE } else { PEER_CHECK_OVERDUE };
         let renew_at = newest
             .map(|answer| answer.asked_at + RENEWAL_AGE)
             .max(vouched.map(|answer| answer.asked_at + overdue));

@@ -1,44 +1,50 @@
-//! Judging, for all of a node's groups together, whether their swarm is [quiet](crate::quiet).
+//! Judging, for all of a node's groups together, whether their swarm is quiet.
+//!
+//! The members of a quiet swarm stand in a ring. Each watches only its **ward**, the one before it, and rouses the rest
+//! if that falls silent. No quorum changes. See journal/decisions/storage/quiet-swarms.md.
 
-use swarmpost_base::NodeId;
+use std::time::Duration;
+
+use swarmpost_base::Moment;
 
 use super::Replicas;
-use crate::node::Node;
+
+/// A node is calm once it has seen nothing amiss for this long, so a swarm that keeps stumbling stays on its guard.
+const CALM_AFTER: Duration = Duration::from_secs(2);
+/// A node that sends more frames than this in a tick is busy, and has nothing to gain by resting.
+const BUSY_FRAMES: u64 = 40;
+
+#[derive(Default)]
+pub struct Quiet {
+    calm_at: Moment,
+    /// By the last tick.
+    frames_sent: u64,
+}
 
 impl Replicas {
     /// At each tick.
     pub(super) fn review_quiet(&mut self) {
-        let leader = self.sole_leader();
-        let Node { quiet, peers, now, settings, .. } = &mut self.node;
-        let before = std::mem::replace(&mut quiet.leader, leader);
-        match self.groups.values().next().filter(|_| leader == Some(settings.me)) {
-            Some(group) => quiet.choose_trailers(*now, peers, settings.me, &group.membership.voters),
-            None => quiet.call_on_trailers(peers),
+        let (node, me) = (&self.node, self.node.settings.me);
+        let (now, frames_sent) = (node.now, node.totals.frames_sent);
+        let is_busy = frames_sent - std::mem::replace(&mut self.quiet.frames_sent, frames_sent) > BUSY_FRAMES;
+        let ring = self.groups.values().next().and_then(|first| {
+            let voters = &first.membership.voters;
+            let ward = *voters.range(..me).next_back().or(voters.last())?;
+            let is_untroubled = !is_busy
+                && self.parked.is_empty()
+                && node.peers.are_all_well(now, ward)
+                && self.groups.values().all(|it| it.is_untroubled(node) && it.membership.voters == *voters);
+            is_untroubled.then_some((voters, ward))
+        });
+        match ring {
+            Some((voters, ward)) if now >= self.quiet.calm_at => self.node.peers.calm(voters, ward),
+            Some(_) => {}
+            None => self.raise_alarm(),
         }
-        let heard_at = before.and_then(|leader| peers.heard_at(leader));
-        peers.rest_under(*now, leader.filter(|leader| *leader != settings.me), heard_at.unwrap_or(*now));
     }
 
-    fn sole_leader(&self) -> Option<NodeId> {
-        let (node, first) = (&self.node, self.groups.values().next()?);
-        let leader = first.untroubled_leader(node)?;
-        let is_alike = |group: &crate::group::ShardCopy| {
-            group.untroubled_leader(node) == Some(leader)
-                && group.membership.voters == first.membership.voters
-        };
-        let is_quiet = self.parked.is_empty()
-            && node.peers.are_all_well(node.now, leader)
-            && self.groups.values().skip(1).all(is_alike);
-        is_quiet.then_some(leader)
-    }
-
-    /// Calls on the trailers if a commit is late.
-    pub(super) fn watch_commits(&mut self) {
-        let Node { quiet, peers, now, .. } = &mut self.node;
-        let lacks = |id, index| self.groups.get(&id).and_then(|group| group.voters_awaited(index));
-        if let Some((id, index)) = quiet.take_late(*now, |id, index| lacks(id, index).is_none()) {
-            quiet.note_late(*now, lacks(id, index).into_iter().flatten());
-            quiet.call_on_trailers(peers);
-        }
+    pub(super) fn raise_alarm(&mut self) {
+        self.quiet.calm_at = self.node.now + CALM_AFTER;
+        self.node.peers.alarm(self.node.now);
     }
 }

@@ -464,8 +464,7 @@ fn a_repeat_gets_a_stub_as_old_as_its_mail() {
 
 /// Whether a text comes back that was saved just before a power cut, after which every node but one member was restored.
 fn last_text_is_handed_over(is_declared: bool) -> bool {
-    // One of the nearest followers, which have each entry at once.
-    let (mut world, mailbox, [leader, late, ..]) = swarm::<5>();
+    let (mut world, mailbox, [leader, .., late]) = swarm::<5>();
     let others = Vec::from_iter(world.all_nodes().into_iter().filter(|node| *node != late));
     let backups = Vec::from_iter(others.iter().map(|node| world.backup(*node)));
     let last = world.save_many(&mailbox, 1)[0];

@@ -24,8 +24,6 @@ pub(super) struct Open {
     pub resting_since: Option<Moment>,
     /// Whether it took the place of a subscription at rest, so that all it brings would have been pushed.
     pub is_live: bool,
-    /// When it is to be asked again of the shard's leader, once it has reached the end.
-    pub settles_at: Option<Moment>,
     /// The pages so far of a record that has changed.
     pub pages: Vec<RecordPage>,
     /// The shard's epochs by the device's map, until the member names others.
@@ -48,7 +46,6 @@ impl Open {
             behind: None,
             resting_since: None,
             is_live: false,
-            settles_at: None,
             pages: Vec::new(),
             epochs,
             items: 0,

@@ -1,25 +1,16 @@
 //! One of a mailbox's reads, through all its tries.
 
-use std::time::Duration;
-
 use swarmpost_base::Moment;
 use swarmpost_mail::Followed;
-use swarmpost_map::Map;
 use swarmpost_wire::custody::READS_IN;
 use swarmpost_wire::link::{Priority, StreamId};
-use swarmpost_wire::mail::{Fetch, MARKED, Op, ROUTINE, Reply, Request};
+use swarmpost_wire::mail::{Fetch, MARKED, Op, Reply, Request};
 
 use super::open::Open;
 use crate::exchange::Exchange;
-use crate::keeper::SHELVES_OF_SMALL_GROUP;
 use crate::network::{Ask, Network};
-use crate::paths::{Aim, host_of};
+use crate::paths::Aim;
 use crate::requests::{News, Owner, Report};
-
-/// A subscription that a catch-up opened elsewhere moves to the leader, which has mail first. A short visit
-/// does not pay for that, and a crowd's move over a minute.
-const SETTLES_AFTER: Duration = Duration::from_mins(5);
-const SETTLING_STEP: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub(super) struct Stream {
@@ -40,33 +31,20 @@ impl Stream {
         priority: Priority,
         spare: bool,
     ) {
-        let (mailbox, is_routine) = (stored.mailbox, self.exchange.extras.get(ROUTINE).is_some());
-        // A member of a large group may ask for as few shelves, but only its first 1,024 ask for these.
-        let is_small = stored.record.is_some_and(|known| known.shelves.0 >> SHELVES_OF_SMALL_GROUP == 0);
-        let aim = match stored.shared {
-            true if is_routine && is_small && !fetch.follow => Aim::SoleLeader,
-            true => Aim::Any,
-            false if is_routine => Aim::Leader,
-            false => Aim::Host,
-        };
-        let is_astray =
-            |map: &Map| host_of(map, map.shard_of(&mailbox)) != map.placement(map.shard_of(&mailbox)).leader;
-        let settles =
-            fetch.follow && aim == Aim::Host && network.map().map().is_some_and(|map| is_astray(map));
+        let mailbox = stored.mailbox;
         let ask = Ask {
             owner: Owner::Reader(mailbox),
             request: Request { mailbox, op: Op::Fetch(fetch) },
             key: Some(&stored.key),
             priority,
-            aim,
+            aim: if stored.shared { Aim::Any } else { Aim::Leader },
             spare,
         };
         let epochs = network.map().map().map(|map| map.epochs(map.shard_of(&mailbox))).unwrap_or_default();
         self.exchange.extras.set(READS_IN, &epochs.current());
         tracing::trace!(?priority, span = ?fetch.span, "reading");
         self.exchange.ask(network, now, ask);
-        let settles_at = settles.then(|| now + SETTLES_AFTER + SETTLING_STEP * mailbox.0.0[0].into());
-        let open = Open { settles_at, ..Open::new(now, fetch, stored, epochs.names()) };
+        let open = Open::new(now, fetch, stored, epochs.names());
         self.open = self.exchange.is_open().then_some(open);
     }
 

@@ -1,8 +1,8 @@
-//! A swarm whose groups all have one leader: what it spares itself, and what that costs when a member fails.
+//! A quiet swarm: what it spares itself, and that a failure costs it no more for that.
 
 use std::time::Duration;
 
-use swarmpost_base::ShardId;
+use swarmpost_base::{NodeId, ShardId};
 
 use super::cluster::{Cluster, ms, secs};
 use crate::{Freshness, GroupId, Lead, Topics};
@@ -11,14 +11,14 @@ const GROUPS: u32 = 12;
 /// An entry's size is its topic.
 const MAIL: usize = 40;
 
-/// Six voters, 20 ms each way. Node 1 leads every group, and is 60 ms from nodes 5 and 6.
+/// Six voters, 20 ms each way. Each leads two groups. Node 1 is 60 ms from nodes 5 and 6.
 fn swarm() -> Cluster {
     let mut cluster = Cluster::empty(1, 6, 5);
     (cluster.has_topics, cluster.one_way) = (true, ms(20));
     cluster.detours = [(1, 5), (5, 1), (1, 6), (6, 1)].map(|pair| (pair, ms(40))).into();
     for group in (0..GROUPS).map(ShardId) {
         cluster.found(group, 1..=6);
-        cluster.plan(group, 1..=6, Some(1));
+        cluster.plan(group, 1..=6, Some(1 + group.0 % 6));
     }
     cluster.run(secs(10));
     cluster
@@ -41,48 +41,68 @@ fn frames(cluster: &mut Cluster, mut act: impl FnMut(&mut Cluster, u32)) -> u64 
 }
 
 #[test]
-fn a_quiet_swarm_sends_half_the_frames() {
+fn a_quiet_swarm_sends_fewer_frames() {
     let mut cluster = swarm();
     let idle = frames(&mut cluster, |_, _| {});
     let sending = frames(&mut cluster, |cluster, step| {
-        cluster.propose_at(1, ShardId(step % GROUPS), MAIL).unwrap();
+        let group = ShardId(step * 7919 % 101 % GROUPS);
+        cluster.propose_at(cluster.leader(group).unwrap(), group, MAIL).unwrap();
     });
     cluster.until("every copy", ms(750), |cluster| {
         (1..=6).all(|id| (0..GROUPS).all(|group| cluster.has_everything(id, ShardId(group))))
     });
-    // With every member pulsing every other, and sent each entry at once, they are 1,210 and 1,840.
-    assert!(idle <= 550 && sending <= 1050, "{idle} frames idle, {sending} sending");
+    // With every member pulsing every other, they are 1,240 and 1,800.
+    assert!(idle <= 460 && sending <= 1500, "{idle} frames idle, {sending} sending");
 }
 
 #[test]
-fn a_near_follower_that_hangs_delays_one_entry_by_a_round_trip_and_no_more() {
-    for hung in 2..=4 {
+fn a_follower_whose_disk_hangs_delays_no_entry() {
+    for hung in 2..=6 {
         let mut cluster = swarm();
-        assert!(time_to_save(&mut cluster, ShardId(0)) <= ms(45));
+        cluster.detours.clear();
         cluster.machine(hung).sync_time = secs(60);
-        cluster.run(ms(210));
-        assert!(time_to_save(&mut cluster, ShardId(1)) <= ms(40 + 40 + 120 + 8));
-        for step in 0..40 {
-            assert!(time_to_save(&mut cluster, ShardId(step % GROUPS)) <= ms(120 + 8));
+        assert!((0..40).all(|_| time_to_save(&mut cluster, ShardId(0)) <= ms(45)));
+    }
+}
+
+#[test]
+fn all_give_up_any_silent_members_as_soon_as_if_each_watched_every_other() {
+    let singles = (1..=6).map(|id| vec![id]);
+    for silent in singles.chain([vec![1, 2], vec![6, 1], vec![2, 5], vec![3, 4, 5]]) {
+        for step in 0..8 {
+            let mut cluster = swarm();
+            cluster.run(ms(270 * step));
+            silent.iter().for_each(|id| cluster.pause(*id));
+            // Their last frames take up to 60 ms.
+            cluster.run(ms(1200 + 60 + 2));
+            for (id, group) in (1..=6).flat_map(|id| (0..GROUPS).map(move |group| (id, ShardId(group)))) {
+                let lead = cluster.node(id).lead(cluster.time(), group);
+                let awaits_silent = silent.iter().any(|silent| lead == Lead::At(NodeId(*silent)));
+                assert!(silent.contains(&id) || !awaits_silent, "{id} still follows one of {silent:?}");
+            }
         }
     }
 }
 
 #[test]
-fn a_follower_with_a_slow_disk_is_left_to_trail() {
-    let mut cluster = swarm();
-    cluster.detours.clear();
-    cluster.run(secs(10));
-    cluster.machine(2).sync_time = ms(150);
-    let waits = (0..200).map(|step| time_to_save(&mut cluster, ShardId(step % GROUPS)));
-    assert_eq!(waits.filter(|wait| *wait > ms(45)).count(), 1);
+fn a_pause_that_ends_in_time_costs_no_election() {
+    for (id, step) in (1..=6).flat_map(|id| (0..8).map(move |step| (id, step))) {
+        let mut cluster = swarm();
+        cluster.run(ms(270 * step));
+        let before = cluster.total("campaigns_total");
+        cluster.pause(id);
+        cluster.run(ms(850));
+        cluster.resume(id);
+        cluster.run(secs(5));
+        assert_eq!(cluster.total("campaigns_total"), before);
+    }
 }
 
 /// The longest that any group takes to save an entry after `strike`, which falls `phase` after each group's last.
 fn gap_after(phase: Duration, strike: fn(&mut Cluster)) -> Duration {
     let mut cluster = swarm();
     cluster.run(phase);
-    (0..GROUPS).for_each(|group| _ = cluster.propose_at(1, ShardId(group), MAIL).unwrap());
+    (0..GROUPS).for_each(|group| _ = cluster.propose_at(1 + group % 6, ShardId(group), MAIL).unwrap());
     cluster.run(ms(45));
     strike(&mut cluster);
     let (start, mut proposed) = (cluster.now, std::collections::BTreeMap::new());
@@ -101,11 +121,11 @@ fn gap_after(phase: Duration, strike: fn(&mut Cluster)) -> Duration {
 }
 
 #[test]
-fn the_loss_of_the_one_leader_costs_an_election_and_no_refusal() {
+fn the_loss_of_a_leader_costs_an_election_and_no_refusal() {
     let worst = |strike| (0..5).map(|step| gap_after(ms(450 * step + 10), strike)).max().unwrap();
     let (killed, paused) = (worst(|cluster| cluster.kill([1])), worst(|cluster| cluster.pause(1)));
     let both = worst(|cluster| [1, 2].into_iter().for_each(|id| cluster.pause(id)));
-    // That is what they are if nobody trails or rests.
+    // That is what they are if nobody rests.
     assert!(killed <= ms(510) && paused <= ms(1700) && both <= ms(1700), "{killed:?} {paused:?} {both:?}");
 }
 
@@ -120,30 +140,16 @@ fn a_resting_follower_that_is_cut_off_knows_it_as_soon_as_it_gives_the_leader_up
 }
 
 #[test]
-fn a_fetch_at_a_trailer_waits_for_no_pulse() {
-    let (mut cluster, group) = (swarm(), ShardId(0));
-    cluster.run(ms(10));
-    let index = cluster.save_many(group, 1, MAIL);
-    assert!(cluster.node(6).last_index(group) < Some(index));
-    let since = cluster.now;
-    cluster.until("the proof", ms(120 + 8), |cluster| {
-        let applied = cluster.machines[&6].applied[&group];
-        let freshness =
-            cluster.act(6, |replicas, now| replicas.freshness_since(now, group, applied, since, |_| true));
-        assert!(freshness != Freshness::Fresh || applied >= index, "a fetch missed what was saved before it");
-        freshness == Freshness::Fresh
-    });
-}
-
-#[test]
-fn a_subscriber_at_a_trailer_is_sent_its_mail_at_once() {
-    let (mut cluster, group) = (swarm(), ShardId(0));
-    for round in 0..12 {
-        cluster.act(6, |replicas, now| replicas.follow(now, group, Topics::of(MAIL as u8)));
-        cluster.run(ms(170));
-        let index = cluster.propose_at(1, group, MAIL).unwrap();
-        cluster.run(ms(62));
-        assert!(round == 0 || cluster.node(6).last_index(group) == Some(index));
+fn a_fetch_at_a_resting_follower_takes_one_round_trip() {
+    for step in 0..8 {
+        let (mut cluster, group) = (swarm(), ShardId(1));
+        cluster.run(ms(270 * step));
+        let since = cluster.now;
+        cluster.until("the proof", ms(40 + 4), |cluster| {
+            let applied = cluster.machines[&4].applied[&group];
+            cluster.act(4, |replicas, now| replicas.freshness_since(now, group, applied, since, |_| true))
+                == Freshness::Fresh
+        });
     }
 }
 
