@@ -30,6 +30,11 @@ pub fn encode_onto<T: Serialize + ?Sized>(value: &T, bytes: &mut Vec<u8>) {
     postcard::to_io(value, bytes).expect("plain data always encodes");
 }
 
+/// Encodes `value` at the start of `room`, which must be large enough, and returns that part.
+pub fn encode_into<'a, T: Serialize + ?Sized>(value: &T, room: &'a mut [u8]) -> &'a [u8] {
+    postcard::to_slice(value, room).expect("the caller has made room")
+}
+
 /// The length of `value`'s encoding.
 pub fn encoded_len<T: Serialize + ?Sized>(value: &T) -> usize {
     postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())

@@ -15,7 +15,7 @@ use fjall::config::{BlockSizePolicy, CompressionPolicy, PartitioningPolicy};
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode};
 use swarmpost_disk::{Disk, RealDisk, WRITE_BYTES_MAX};
 
-use super::{BLOCK_BYTES, Index, Obsolete, Row, throttle::Throttle};
+use super::{BLOCK_BYTES, Index, Obsolete, Pieces, Row, throttle::Throttle};
 
 const CACHE_BYTES: u64 = 16 << 20;
 const OPEN_FILES_MAX: usize = 64;
@@ -179,24 +179,25 @@ impl Index for FjallIndex {
         self.with(Keyspace::major_compact)
     }
 
-    fn write_file(&self, name: &str, pieces: &mut dyn Iterator<Item = Vec<u8>>) -> io::Result<()> {
+    fn write_file(&self, name: &str, pieces: Pieces<'_>) -> io::Result<()> {
+        let path = self.folder.join(FILES_FOLDER).join(name);
         let name = &self.path_of(name);
         let file = self.files.create(name)?;
-        let mut throttle = Throttle::new(self.folder.join(FILES_FOLDER), self.sweeper.is_hurried.clone());
+        let mut throttle = Throttle::of_file(path, self.sweeper.is_hurried.clone());
         let (mut buffer, mut offset) = (Vec::new(), 0);
-        let mut write = || {
-            for piece in &mut *pieces {
-                if buffer.len() + piece.len() > WRITE_BYTES_MAX {
-                    file.write_at(&buffer, offset)?;
-                    offset += buffer.len() as u64;
-                    buffer.clear();
-                }
-                throttle.count(piece.len());
-                buffer.extend(piece);
+        let mut write = || loop {
+            while buffer.len() < WRITE_BYTES_MAX && pieces(&mut buffer).is_some() {}
+            // Whole pages, which the kernel need not clear first.
+            let bytes = &buffer[..buffer.len().min(WRITE_BYTES_MAX)];
+            if bytes.is_empty() {
+                return Ok(());
             }
-            file.write_at(&buffer, offset)
+            throttle.count(bytes.len());
+            file.write_at(bytes, offset)?;
+            offset += bytes.len() as u64;
+            buffer.drain(..bytes.len());
         };
-        write().or_else(|error| self.files.remove(name).and(Err(error)))
+        write().or_else(|error: io::Error| self.files.remove(name).and(Err(error)))
     }
 
     fn read_file(&self, name: &str, range: Range<u64>) -> io::Result<Vec<u8>> {
@@ -290,7 +291,7 @@ struct Sweeper {
 
 impl Sweeper {
     fn throttle(&self) -> Throttle {
-        Throttle::new(self.tables.clone(), self.is_hurried.clone())
+        Throttle::of_folder(self.tables.clone(), self.is_hurried.clone())
     }
 }
 

@@ -101,8 +101,9 @@ impl Index for MemoryIndex {
         Ok(())
     }
 
-    fn write_file(&self, name: &str, pieces: &mut dyn Iterator<Item = Vec<u8>>) -> io::Result<()> {
-        let bytes = Vec::from_iter(pieces).concat();
+    fn write_file(&self, name: &str, pieces: super::Pieces<'_>) -> io::Result<()> {
+        let mut bytes = Vec::new();
+        while pieces(&mut bytes).is_some() {}
         self.writable()?.files.insert(name.to_owned(), bytes.into());
         Ok(())
     }

@@ -22,6 +22,9 @@ pub(crate) const BLOCK_BYTES: usize = 16 << 10;
 /// A key and its value.
 pub type Row = (Vec<u8>, Vec<u8>);
 
+/// Adds a file's next piece to the buffer, or returns `None` from its end on.
+pub type Pieces<'a> = &'a mut dyn FnMut(&mut Vec<u8>) -> Option<()>;
+
 /// Says from a key and its value that nobody will read the row again.
 pub type Obsolete = Arc<dyn Fn(&[u8], &[u8]) -> bool + Send + Sync + RefUnwindSafe>;
 
@@ -44,7 +47,7 @@ pub trait Index: Send + Sync {
     /// Drops the obsolete rows now. Blocks.
     fn shrink(&self) -> io::Result<()>;
     /// Writes a file, or leaves none. It is not synced, so whoever reads it must check it. Blocks.
-    fn write_file(&self, name: &str, pieces: &mut dyn Iterator<Item = Vec<u8>>) -> io::Result<()>;
+    fn write_file(&self, name: &str, pieces: Pieces<'_>) -> io::Result<()>;
     /// Part of a file. Blocks.
     fn read_file(&self, name: &str, range: Range<u64>) -> io::Result<Vec<u8>>;
     /// Deletes the files whose names are not `wanted`. Blocks.

@@ -13,6 +13,8 @@ use super::keys::Generation;
 
 /// An ID, a count of parts, and a checksum.
 const OVERHEAD_BYTES: u64 = 16 + 2 + 8;
+/// A key, and three numbers of any size.
+const WHOSE_BYTES_MAX: usize = 32 + 3 * 10;
 
 /// Where the copy of a head starts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,16 +42,19 @@ pub fn parse_file_name(name: &str) -> Option<(Generation, u64)> {
 
 /// It covers whose head it is, so no other file's bytes can pass for it.
 fn checksum(mailbox: &MailboxId, number: u64, slot: &Slot, record: &[u8]) -> u64 {
-    xxh3_64_with_seed(record, xxh3_64(&codec::encode(&(mailbox, number, slot.index, slot.tag))))
+    let mut room = [0; WHOSE_BYTES_MAX];
+    let whose = codec::encode_into(&(mailbox, number, slot.index, slot.tag), &mut room);
+    xxh3_64_with_seed(record, xxh3_64(whose))
 }
 
-pub fn encode(mailbox: &MailboxId, number: u64, slot: &Slot, head: &Item) -> Vec<u8> {
-    let mut record = Vec::with_capacity(OVERHEAD_BYTES as usize + head.body.len());
-    record.put_slice(&head.id.0);
-    record.put_u16_le(if let ItemKind::Head { parts } = head.kind { parts } else { 0 });
-    record.put_slice(&head.body);
-    record.put_u64_le(checksum(mailbox, number, slot, &record));
-    record
+/// Adds the head's record to `file`.
+pub fn encode(mailbox: &MailboxId, number: u64, slot: &Slot, head: &Item, file: &mut Vec<u8>) {
+    let start = file.len();
+    file.put_slice(&head.id.0);
+    file.put_u16_le(if let ItemKind::Head { parts } = head.kind { parts } else { 0 });
+    file.put_slice(&head.body);
+    let sum = checksum(mailbox, number, slot, &file[start..]);
+    file.put_u64_le(sum);
 }
 
 /// The head at `offset`, if it is intact and the one in `slot`. Its body shares `read`.

@@ -1,6 +1,6 @@
 //! Writing a ledger to the index, and reading it back after a restart.
 
-use std::{io, iter, mem, sync::Arc};
+use std::{io, mem, sync::Arc};
 
 use swarmpost_base::codec;
 use swarmpost_wire::mail::Lane;
@@ -39,11 +39,13 @@ impl Batch {
             let lane = &mailbox.lanes.main;
             let slots =
                 (lane.last_indexed() + 1..).zip(&lane.recent).skip(lane.recent.len() - lane.heads.len());
-            slots
-                .zip(&lane.heads)
-                .map(|((number, slot), head)| heads::encode(&mailbox.id, number, slot, head))
+            slots.zip(&lane.heads).map(|((number, slot), head)| (&mailbox.id, number, slot, head))
         });
-        let written = index.write_file(&heads::file_name(self.generation, file), &mut records);
+        let written = index.write_file(&heads::file_name(self.generation, file), &mut |buffer| {
+            records
+                .next()
+                .map(|(mailbox, number, slot, head)| heads::encode(mailbox, number, slot, head, buffer))
+        });
         drop(records);
         if let Err(error) = written {
             return tracing::warn!(%error, "could not write a file of heads, so they will be read from the log");
@@ -64,7 +66,10 @@ impl Batch {
             for (number, slot) in (lanes.main.last_indexed() + 1..).zip(&mut lanes.main.recent) {
                 if let Some(head) = rescued_head(&self.rescued, slot) {
                     let name = heads::file_name(self.generation, slot.index);
-                    index.write_file(&name, &mut iter::once(heads::encode(id, number, slot, head)))?;
+                    let mut head = Some(head);
+                    index.write_file(&name, &mut |buffer| {
+                        head.take().map(|head| heads::encode(id, number, slot, head, buffer))
+                    })?;
                     slot.copy = Some(HeadCopy { file: slot.index, offset: 0 });
                 }
             }

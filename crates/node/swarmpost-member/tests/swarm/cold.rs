@@ -78,7 +78,10 @@ fn heads_whose_file_is_missing_spoiled_or_another_are_read_from_the_log_in_jobs(
     let (other, mut spoiled) = (bytes(0), bytes(1));
     spoiled.iter_mut().step_by(100).for_each(|byte| *byte ^= 1);
     for (file, bytes) in [(1, spoiled), (2, other), (3, vec![0; 100])] {
-        index.write_file(&files[file].0, &mut [bytes].into_iter()).unwrap();
+        let mut bytes = Some(bytes);
+        index
+            .write_file(&files[file].0, &mut |buffer| bytes.take().map(|bytes| buffer.extend(bytes)))
+            .unwrap();
     }
     index.retain_files(&|name| name != files[4].0).unwrap();
     let (inline, all) =
