@@ -75,9 +75,15 @@ pub struct Deframer {
     partial: Vec<u8>,
     /// That length, once it is whole.
     len: Option<usize>,
+    trusted_bytes: usize,
 }
 
 impl Deframer {
+    /// One that makes room for a frame of up to `bytes` as soon as it begins, and so never copies it to grow.
+    pub fn trusting(bytes: usize) -> Self {
+        Self { trusted_bytes: bytes, ..Self::default() }
+    }
+
     /// Passes each frame that `chunk` completes to `take`.
     pub fn feed<T: DeserializeOwned>(
         &mut self,
@@ -126,6 +132,12 @@ impl Deframer {
     ) -> io::Result<()> {
         loop {
             let Some(len) = self.len else {
+                if self.partial.is_empty()
+                    && let Some((len, rest)) = split_length(chunk, bytes_max)?
+                {
+                    (self.len, chunk) = (Some(len), rest);
+                    continue;
+                }
                 let Some(&byte) = chunk.split_off_first() else { return Ok(()) };
                 self.partial.push(byte);
                 self.len = split_length(&self.partial, bytes_max)?.map(|(len, _)| len);
@@ -142,7 +154,8 @@ impl Deframer {
             } else {
                 // Room grows with what has come, and not with what the other end claims will come.
                 if held + piece.len() > self.partial.capacity() {
-                    self.partial.reserve_exact(len.min(2 * (held + piece.len())) - held);
+                    self.partial
+                        .reserve_exact(len.min(self.trusted_bytes.max(2 * (held + piece.len()))) - held);
                 }
                 self.partial.extend_from_slice(piece);
                 if self.partial.len() < len {

@@ -27,6 +27,8 @@ use crate::{lock, within};
 pub const GREETING_BYTES_MAX: usize = 64;
 /// Enough to fill TLS's buffer, which looks at every piece that it is offered.
 const PIECES_MAX: usize = 128;
+/// A peer has been admitted, so its word is taken for the length of a usual frame.
+const TRUSTED_BYTES: usize = 256 * 1024;
 const CONNECT_WAIT: Duration = Duration::from_secs(3);
 /// A dial that nothing has answered for this long gives up its turn, so that the living do not queue behind the dead.
 const TURN_WAIT: Duration = Duration::from_millis(250);
@@ -186,7 +188,7 @@ impl Link {
 
     /// Turns frames into events until the connection ends. It decodes in TLS's own buffer, so an idle link holds none.
     pub(super) async fn read_frames(&self, stream: &Shared) -> io::Result<()> {
-        let (mut deframer, stalls) = (Deframer::default(), self.local.stalls.count());
+        let (mut deframer, stalls) = (Deframer::trusting(TRUSTED_BYTES), self.local.stalls.count());
         loop {
             let mut frames = Vec::new();
             poll_fn(|cx| {
