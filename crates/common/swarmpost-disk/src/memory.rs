@@ -500,6 +500,10 @@ impl File for MemoryFile {
         Ok(self.contents(&mut *self.device()?).cached.len() as u64)
     }
 
+    fn change_stamp(&self) -> io::Result<u64> {
+        Ok(self.contents(&mut *self.device()?).changed_at)
+    }
+
     fn truncate(&self, size: u64) -> io::Result<()> {
         let mut device = self.device()?;
         device.count_change()?;

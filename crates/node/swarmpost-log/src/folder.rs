@@ -21,7 +21,7 @@ pub struct Folder {
 
 impl Folder {
     pub fn path(&self, name: &str) -> String {
-        format!("{}/{name}", self.name)
+        [&self.name, name].join("/")
     }
 
     pub fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>> {

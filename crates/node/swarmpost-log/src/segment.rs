@@ -1,6 +1,6 @@
 //! A segment's name, its table of entries, and scanning it for what is intact.
 
-use std::io;
+use std::{fmt::Write, io};
 
 use bytes::{Buf, BufMut};
 use swarmpost_base::codec;
@@ -26,7 +26,10 @@ impl Segment {
     }
 
     pub fn name(&self) -> String {
-        format!("{}-{:08}-{}.segment", self.epoch, self.number, self.first_index)
+        // Every fsync asks for it, on a thread for which each allocation takes a lock.
+        let mut name = String::with_capacity(48);
+        write!(name, "{}-{:08}-{}.segment", self.epoch, self.number, self.first_index).expect("it grows");
+        name
     }
 
     pub fn table_name(&self) -> String {

@@ -3,6 +3,8 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::{io, ops::Range};
 
+use swarmpost_disk::File;
+
 use super::Log;
 use crate::{Error, Result, segment::Segment};
 
@@ -17,6 +19,11 @@ pub struct Overwrites {
 impl Overwrites {
     pub fn forget(&mut self, segment: &Segment) {
         self.stamps.remove(&segment.number);
+    }
+
+    /// Says whether the stamp has changed.
+    fn note(&mut self, segment: &Segment, stamp: io::Result<u64>) -> bool {
+        stamp.is_ok_and(|stamp| self.stamps.insert(segment.number, stamp).is_some_and(|old| old != stamp))
     }
 }
 
@@ -82,9 +89,18 @@ impl Log {
         let stamp = self.folder.disk.change_stamp(&self.folder.path(&segment.name()));
         let stamp = stamp
             .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(u64::MAX) } else { Err(error) });
-        stamp.is_ok_and(|stamp| {
-            self.overwrites.stamps.insert(segment.number, stamp).is_some_and(|old| old != stamp)
-        })
+        self.overwrites.note(&segment, stamp)
+    }
+
+    /// Runs this log's own `write` to its last segment, which would otherwise hide another program's.
+    pub(super) fn write_tail<T>(&mut self, file: &dyn File, write: impl FnOnce() -> T) -> T {
+        let place = self.segments.len() - 1;
+        if self.overwrites.note(&self.segments[place], file.change_stamp()) {
+            self.doubt(place);
+        }
+        let result = write();
+        self.overwrites.note(&self.segments[place], file.change_stamp());
+        result
     }
 
     pub(super) fn read_overwritten(&mut self, max_bytes: u64) {

@@ -157,14 +157,12 @@ impl Log {
 
         let file = self.tail_file(tail)?;
         let (place, tail_length) = (self.segments.len() - 1, self.last_index + 1 - segment.first_index);
-        // This write would hide another program's.
-        self.look_for_overwrite(place);
-        if let Err(error) = file.write_at(&bytes, start.at.offset.into()) {
-            file.truncate(start.at.offset.into()).map_err(|_| self.syncs.fail())?;
-            self.restamp(place);
+        let offset = start.at.offset.into();
+        let write = || file.write_at(&bytes, offset).map_err(|error| (error, file.truncate(offset)));
+        if let Err((error, undone)) = self.write_tail(&*file, write) {
+            undone.map_err(|_| self.syncs.fail())?;
             return Err(error.into());
         }
-        self.restamp(place);
         self.segments[place].size_bytes += bytes.len() as u32;
         if let Some(tail) = &mut self.tail {
             tail.spans.resize(tail_length as usize, Span::default());

@@ -134,6 +134,10 @@ impl File for Metered<dyn File> {
         self.inner.size()
     }
 
+    fn change_stamp(&self) -> io::Result<u64> {
+        self.inner.change_stamp()
+    }
+
     fn truncate(&self, size: u64) -> io::Result<()> {
         self.inner.truncate(size)
     }
