@@ -79,9 +79,8 @@ impl NodeCard {
     /// Says what, if anything, makes the card unusable.
     pub fn check(&self) -> Result<(), &'static str> {
         let dialable = |address: SocketAddr| !address.ip().is_unspecified() && address.port() != 0;
-        if !is_plain_name(&self.host, HOST_NAME_BYTES_MAX) {
-            Err("a host name has 1 to 253 letters, digits and the marks - _ . :")
-        } else if !self.addresses().all(dialable) {
+        check_host_name(&self.host)?;
+        if !self.addresses().all(dialable) {
             Err("a node's address must be one that others can dial, with a port")
         } else if self.more_addresses.len() > Self::MORE_ADDRESSES_MAX {
             Err("a relay has at most three more addresses")
@@ -90,6 +89,14 @@ impl NodeCard {
         } else {
             self.site.as_deref().map_or(Ok(()), check_site_name)
         }
+    }
+}
+
+/// Says why `name` cannot be a host's, if it cannot.
+pub fn check_host_name(name: &str) -> Result<(), &'static str> {
+    match is_plain_name(name, HOST_NAME_BYTES_MAX) {
+        true => Ok(()),
+        false => Err("a host name has 1 to 253 letters, digits and the marks - _ . :"),
     }
 }
 

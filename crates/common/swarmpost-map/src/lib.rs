@@ -34,7 +34,7 @@ mod worker;
 
 pub use annex::{Annex, Column, decode_with_tail, encode_with_tail};
 pub use books::{BookChoices, book_print};
-pub use card::NodeCard;
+pub use card::{NodeCard, check_host_name};
 pub use date::Date;
 pub use epochs::{Epoch, EpochName, Epochs, Kept, LossKind, SavedAt, Start};
 pub use expiry::{Expiry, time_step};

@@ -92,7 +92,8 @@ impl Config {
         })
     }
 
-    fn parse(text: &str) -> anyhow::Result<Self> {
+    /// Reads settings that are not in a folder here.
+    pub fn parse(text: &str) -> anyhow::Result<Self> {
         let config: Self = toml::from_str(text)?;
         config.check_values()?;
         Ok(config)
@@ -165,14 +166,19 @@ impl Config {
         Ok(card)
     }
 
-    /// What the operator needs to admit the node that holds `key`.
-    pub fn card(&self, key: PublicKey) -> anyhow::Result<NodeCard> {
-        let card = NodeCard {
+    /// [`Config::card`] by the settings alone, which is to say without its serial.
+    pub fn draft_card(&self, key: PublicKey) -> NodeCard {
+        NodeCard {
             site: self.site.clone(),
             public_address: self.public_address,
             more_addresses: self.more_addresses.clone(),
             ..NodeCard::new(self.role, &self.host, Contact { key, address: self.address })
-        };
+        }
+    }
+
+    /// What the operator needs to admit the node that holds `key`.
+    pub fn card(&self, key: PublicKey) -> anyhow::Result<NodeCard> {
+        let card = self.draft_card(key);
         card.check().map_err(|reason| anyhow!(reason))?;
         let last = self.last_card();
         let mut card = card.after(last.as_ref(), Clock::new(Default::default(), self.role).now().wall);
@@ -244,7 +250,8 @@ impl Config {
         self.listen.unwrap_or(self.address)
     }
 
-    fn to_toml(&self) -> String {
+    /// The text of `node.toml`.
+    pub fn to_toml(&self) -> String {
         let address = |address: Option<SocketAddr>| address.map(|address| address.to_string());
         let path = |path: &Option<PathBuf>| path.as_ref().map(|path| path.to_string_lossy().into_owned());
         let settings = [

@@ -29,10 +29,15 @@ pub fn read_key(path: &Path) -> anyhow::Result<SigningKey> {
     if fs::metadata(path)?.permissions().mode() & 0o077 != 0 {
         bail!("other users can reach the secret key {0}; run `chmod 600 {0}`", path.display());
     }
+    parse_key(&text).with_context(|| format!("{} does not hold a secret key", path.display()))
+}
+
+/// The secret key in the text of its file.
+pub fn parse_key(text: &str) -> Option<SigningKey> {
     let seed = text.trim().strip_prefix(KEY_PREFIX).and_then(|digits| {
         Zeroizing::new(HEXLOWER_PERMISSIVE.decode(digits.as_bytes()).ok()?).as_slice().try_into().ok()
     });
-    seed.map(SigningKey::from_seed).with_context(|| format!("{} does not hold a secret key", path.display()))
+    seed.map(SigningKey::from_seed)
 }
 
 /// Stores a secret key durably, for its owner alone. It never replaces a file.

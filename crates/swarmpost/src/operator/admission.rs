@@ -27,7 +27,7 @@ pub async fn admit(
     admit_cards(&mut session, source, cards, duty, output).await
 }
 
-async fn admit_cards(
+pub async fn admit_cards(
     session: &mut Session,
     source: &Cards,
     mut cards: Vec<NodeCard>,

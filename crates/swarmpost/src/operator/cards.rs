@@ -13,7 +13,7 @@ use crate::exit::Exit;
 const CARD_PREFIX: &str = "swarmpost-card-";
 const WORD_MAX: usize = 32;
 
-#[derive(Args)]
+#[derive(Args, Default)]
 pub struct Cards {
     /// What `node init` printed, a file of such lines, a node's folder, or - for standard input
     #[arg(required = true, value_name = "CARDS")]
@@ -42,45 +42,51 @@ impl Cards {
         Ok(cards)
     }
 
-    /// One machine under several names would pass for several failure domains, or for a relay and a store.
     pub fn check_addresses(&self, cards: &[NodeCard], roster: &Roster) -> anyhow::Result<()> {
         if self.shared_address {
             return Ok(());
         }
-        let mut known: BTreeMap<_, _> = roster
-            .nodes
-            .values()
-            .map(|record| (record.contact.key, record.card(&roster.hosts[&record.host].name)))
-            .collect();
-        let is_as_known = |card: &NodeCard, ip| {
-            let known = known.get(&card.contact.key).filter(|known| Host::same_name(&known.host, &card.host));
-            known.is_some_and(|known| known.machines().any(|used| used == ip))
-        };
-        let claims = cards.iter().flat_map(|card| card.machines().map(move |ip| (card, ip)));
-        let new: Vec<_> = claims.filter(|&(card, ip)| !is_as_known(card, ip)).collect();
-        known.extend(cards.iter().map(|card| (card.contact.key, card.clone())));
-        let mut hosts = BTreeMap::<IpAddr, Vec<&str>>::new();
-        known
-            .values()
-            .for_each(|card| card.machines().for_each(|ip| hosts.entry(ip).or_default().push(&card.host)));
-        for (card, ip) in new {
-            let name = &card.host;
-            let other = hosts.get(&ip).into_iter().flatten().find(|other| !Host::same_name(other, name));
-            let has_relayed = || roster.hosts.values().any(|host| host.relayed_at.contains(&ip));
-            let trouble = match other {
-                Some(other) => {
-                    format!("hosts {other} and {name} are both at {ip}. Give one machine one name")
-                }
-                None if card.role == NodeRole::Storage && has_relayed() => {
-                    format!("{name} would store mail at {ip}, where a relay has been. Use another machine")
-                }
-                None => continue,
-            };
-            return Err(Exit::BadInput
-                .because(format!("{trouble}, or add --shared-address if these are different machines")));
-        }
-        Ok(())
+        check_apart(cards, roster).map_err(|trouble| {
+            Exit::BadInput
+                .because(format!("{trouble}, or add --shared-address if these are different machines"))
+        })
     }
+}
+
+/// One machine under several names would pass for several failure domains, or for a relay and a store.
+pub fn check_apart(cards: &[NodeCard], roster: &Roster) -> Result<(), String> {
+    let mut known: BTreeMap<_, _> = roster
+        .nodes
+        .values()
+        .map(|record| (record.contact.key, record.card(&roster.hosts[&record.host].name)))
+        .collect();
+    let is_as_known = |card: &NodeCard, ip| {
+        let known = known.get(&card.contact.key).filter(|known| Host::same_name(&known.host, &card.host));
+        known.is_some_and(|known| known.machines().any(|used| used == ip))
+    };
+    let claims = cards.iter().flat_map(|card| card.machines().map(move |ip| (card, ip)));
+    let new: Vec<_> = claims.filter(|&(card, ip)| !is_as_known(card, ip)).collect();
+    known.extend(cards.iter().map(|card| (card.contact.key, card.clone())));
+    let mut hosts = BTreeMap::<IpAddr, Vec<&str>>::new();
+    known
+        .values()
+        .for_each(|card| card.machines().for_each(|ip| hosts.entry(ip).or_default().push(&card.host)));
+    for (card, ip) in new {
+        let name = &card.host;
+        let other = hosts.get(&ip).into_iter().flatten().find(|other| !Host::same_name(other, name));
+        let has_relayed = || roster.hosts.values().any(|host| host.relayed_at.contains(&ip));
+        let trouble = match other {
+            Some(other) => {
+                format!("hosts {other} and {name} are both at {ip}. Give one machine one name")
+            }
+            None if card.role == NodeRole::Storage && has_relayed() => {
+                format!("{name} would store mail at {ip}, where a relay has been. Use another machine")
+            }
+            None => continue,
+        };
+        return Err(trouble);
+    }
+    Ok(())
 }
 
 /// A card runs from its prefix to the next one, so it may be wrapped. `#` starts a comment.

@@ -4,7 +4,7 @@ use maud::{DOCTYPE, Html, html};
 use swarmpost_directory::admin::{NodeStatus, Status};
 use swarmpost_map::{NodeRole, NodeState};
 
-use super::findings::{Findings, Verdict};
+use super::findings::{Finding, Findings, Verdict};
 use super::swarms::{self, Swarm};
 use super::{sites, words};
 
@@ -25,17 +25,43 @@ pub fn page(seen: Option<(&Status, &Findings)>) -> String {
             style { (Html::from_already_escaped_const(include_str!("dashboard.css"))) }
             @if let Some((status, Findings(findings))) = seen {
                 h1 class=(verdict.to_lowercase()) { (verdict) }
-                ul { @for finding in findings { li { (finding.message) } } }
+                (faults(status, findings))
                 (stopped_nodes(status))
                 (site_table(status))
                 (swarm_tiles(status))
                 (repairs(status))
             } @else {
                 h1.failing { (verdict) }
+                p { "Start the directory's nodes, and open their ports to this machine. Mail flows without them." }
             }
         }
     };
     page.into_string()
+}
+
+fn faults(status: &Status, findings: &[Finding]) -> Html {
+    html! {
+        @if !findings.is_empty() {
+            section { table #findings {
+                tr { @for name in ["", "what is wrong", "on which hosts", "what to do"] { th { (name) } } }
+                @for finding in findings {
+                    @let hosts = finding.hosts(status);
+                    @let weight = format!("{:?}", finding.verdict).to_lowercase();
+                    tr {
+                        td { @if finding.verdict == Verdict::Healthy { "note" } @else { span class=(weight) { (weight) } } }
+                        td { (with_commands(&finding.message)) }
+                        td { @if hosts.is_empty() { "the whole network" } @else { (words::some(hosts)) } }
+                        td { (with_commands(finding.kind.remedy())) }
+                    }
+                }
+            } }
+        }
+    }
+}
+
+/// Commands stand between backticks.
+fn with_commands(text: &str) -> Html {
+    html! { @for (place, part) in text.split('`').enumerate() { @if place % 2 == 1 { code { (part) } } @else { (part) } } }
 }
 
 fn stopped_nodes(status: &Status) -> Html {

@@ -1,6 +1,7 @@
 //! The folder's copy of the sealed locks that the directory keeps. It outlives a restore of every node.
 
-use std::{collections::BTreeMap, fs, path::PathBuf};
+use std::path::{Path, PathBuf};
+use std::{collections::BTreeMap, fs};
 
 use swarmpost_base::{ShardId, codec};
 use swarmpost_directory::admin::{AdminError, Request, Response};
@@ -11,7 +12,7 @@ use swarmpost_wire::deposits::{Deposit, Deposits};
 use tokio::{task::JoinSet, time::timeout};
 
 use super::findings::{Findings, Verdict};
-use super::{going_back, session::Session};
+use super::{going_back, remedies::Kind, session::Session};
 use crate::exit::Exit;
 
 const VERSION: u8 = 1;
@@ -30,7 +31,7 @@ pub async fn add_findings(session: &mut Session, findings: &mut Findings) {
     timeout(session.timeout / 4, merge(session, is_restored, &mut is_owing)).await.ok();
     if is_owing {
         let message = "the directory still lacks sign-outs or revocations that this folder has: run `swarmpost network status` again";
-        findings.add(Verdict::Degraded, "locks_owed", message.to_owned());
+        findings.add(Verdict::Degraded, Kind::LocksOwed, message.to_owned());
     }
     findings.0.sort_by_key(|finding| finding.verdict);
 }
@@ -84,7 +85,7 @@ fn keep(session: &Session, news: &BTreeMap<ShardId, Deposits>) -> anyhow::Result
         }
         all.0.extend(theirs.0.iter().cloned());
         let bytes = codec::encode_versioned(VERSION, &(session.operator.genesis.salt, all));
-        files::rewrite(&path(session, shard), &bytes)?;
+        files::rewrite(&path(&session.folder, shard), &bytes)?;
     }
     Ok(())
 }
@@ -135,13 +136,24 @@ fn shards(network: &Network) -> impl Iterator<Item = ShardId> + use<> {
     (0..network.map.shards.len() as u32).map(ShardId)
 }
 
+/// Whether a copy of the folder has all of its deposits.
+pub fn are_in(session: &Session, copy: &Path) -> bool {
+    (0..session.operator.genesis.shard_count)
+        .map(ShardId)
+        .all(|shard| read(session, shard).0.is_subset(&read_in(session, copy, shard).0))
+}
+
 fn read(session: &Session, shard: ShardId) -> Deposits {
+    read_in(session, &session.folder, shard)
+}
+
+fn read_in(session: &Session, folder: &Path, shard: ShardId) -> Deposits {
     let stored =
-        fs::read(path(session, shard)).ok().and_then(|bytes| codec::decode_versioned(VERSION, &bytes).ok());
+        fs::read(path(folder, shard)).ok().and_then(|bytes| codec::decode_versioned(VERSION, &bytes).ok());
     let own = stored.filter(|(salt, _): &([u8; 32], Deposits)| *salt == session.operator.genesis.salt);
     own.map(|(_, deposits)| deposits).unwrap_or_default()
 }
 
-fn path(session: &Session, shard: ShardId) -> PathBuf {
-    session.folder.join(FOLDER).join(shard.0.to_string())
+fn path(folder: &Path, shard: ShardId) -> PathBuf {
+    folder.join(FOLDER).join(shard.0.to_string())
 }

@@ -4,13 +4,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::Serialize;
-use swarmpost_base::NodeId;
+use serde_json::{Value, json};
+
 use swarmpost_base::limits::{CRASHES_TOLERATED, SWARM_MEMBERS_MIN};
+use swarmpost_base::{NodeId, ShardId, SwarmId};
 use swarmpost_directory::admin::{NodeStatus, Outlook, ShardStatus, Status};
 use swarmpost_map::{Duty, Genesis, NodeRole, NodeState};
 use swarmpost_wire::report::CopyHealth;
 
-use super::{swarms, words};
+use super::swarms::{self, Swarm};
+use super::{remedies::Kind, words};
 
 const WAITING_SWARMS_SHOWN_MAX: usize = 5;
 /// Lines with a reason each are long, so they name few nodes.
@@ -30,12 +33,37 @@ pub enum Verdict {
     Healthy,
 }
 
-#[derive(Debug, Serialize)]
+#[derive(Debug)]
 pub struct Finding {
     /// The best verdict that the network can get while this holds.
     pub verdict: Verdict,
-    kind: &'static str,
+    pub kind: Kind,
     pub message: String,
+    /// Where the fault is. None for one of the network as a whole.
+    nodes: BTreeSet<NodeId>,
+}
+
+impl Finding {
+    /// The hosts that it is on.
+    pub fn hosts<'a>(&self, status: &'a Status) -> BTreeSet<&'a str> {
+        self.nodes.iter().filter_map(|&node| Some(status.node(node)?.host.as_str())).collect()
+    }
+
+    pub fn fields(&self, status: &Status) -> Value {
+        let Self { verdict, kind, message, .. } = self;
+        json!({ "verdict": verdict, "kind": kind.name(), "message": message, "hosts": self.hosts(status), "remedy": kind.remedy() })
+    }
+}
+
+/// The finding that has just been added, if one was.
+pub(super) struct Added<'a>(Option<&'a mut Finding>);
+
+impl Added<'_> {
+    pub fn on(self, nodes: impl IntoIterator<Item = NodeId>) {
+        if let Some(finding) = self.0 {
+            finding.nodes.extend(nodes);
+        }
+    }
 }
 
 #[derive(Default)]
@@ -58,20 +86,25 @@ impl Findings {
     /// Adds the nodes that keep turning requests away.
     pub fn with_overloaded(mut self, nodes: &[NodeId]) -> Self {
         let lead = "turning workers away; add nodes, or revoke the pass if a seized device floods them";
-        self.add_list(Verdict::Degraded, "overloaded", lead, nodes.iter().map(NodeId::to_string));
+        self.add_list(Verdict::Degraded, Kind::Overloaded, lead, nodes.iter().map(NodeId::to_string))
+            .on(nodes.iter().copied());
         self.0.sort_by_key(|finding| finding.verdict);
         self
     }
 
     pub fn kinds(&self, verdict: Verdict) -> BTreeSet<&'static str> {
-        self.0.iter().filter(|finding| finding.verdict == verdict).map(|finding| finding.kind).collect()
+        self.0
+            .iter()
+            .filter(|finding| finding.verdict == verdict)
+            .map(|finding| finding.kind.name())
+            .collect()
     }
 
     /// Only the operator's folder can tell this.
     pub fn add_earlier_key(&mut self) {
         let message =
             "the network answers only a key that has been replaced: run `swarmpost network new-history`";
-        self.add(Verdict::Degraded, "earlier_key", message.to_owned());
+        self.add(Verdict::Degraded, Kind::EarlierKey, message.to_owned());
         self.0.sort_by_key(|finding| finding.verdict);
     }
 
@@ -80,9 +113,9 @@ impl Findings {
         if !nodes.is_empty() {
             let message = format!(
                 "evicted, but on the roster until replaced: {}. Admit nodes in their place, or run `swarmpost node evict`",
-                words::some(nodes)
+                words::some(&nodes)
             );
-            self.add(Verdict::Degraded, "evicted", message);
+            self.add(Verdict::Degraded, Kind::Evicted, message).on(nodes);
             self.0.sort_by_key(|finding| finding.verdict);
         }
     }
@@ -92,35 +125,52 @@ impl Findings {
         let is_lost = |node: &&NodeStatus| node.state == NodeState::Lost && node.shards_held == 0;
         let lost = status.nodes.iter().filter(is_lost);
         if lost.clone().any(|node| node.role == NodeRole::Storage) {
-            self.0.retain(|finding| finding.kind != "lost");
+            self.0.retain(|finding| finding.kind != Kind::Lost);
             let lead = "lost (after a loss a storage node may have the last copy of some mail, so start any whose disk survives, and retire only the rest)";
-            self.add_list(Verdict::Healthy, "lost", lead, lost.map(|node| node.node.to_string()));
+            self.add_list(Verdict::Healthy, Kind::Lost, lead, lost.clone().map(|node| node.node.to_string()))
+                .on(lost.map(|node| node.node));
         }
     }
 
     pub fn add_restore(&mut self) {
         let message = "the network has gone back to a backup, and later mail is lost: this folder has seen a later map, or more mail. \
                        To tell workers, run `swarmpost network new-history`";
-        self.add(Verdict::Degraded, "restored", message.to_owned());
+        self.add(Verdict::Degraded, Kind::Restored, message.to_owned());
         self.0.sort_by_key(|finding| finding.verdict);
     }
 
-    pub(super) fn add(&mut self, verdict: Verdict, kind: &'static str, message: String) {
-        self.0.push(Finding { verdict, kind, message });
+    pub(super) fn add(&mut self, verdict: Verdict, kind: Kind, message: String) -> Added<'_> {
+        self.0.push(Finding { verdict, kind, message, nodes: BTreeSet::new() });
+        Added(self.0.last_mut())
     }
 
     /// One line for all of `items`, if there are any.
     pub(super) fn add_list(
         &mut self,
         verdict: Verdict,
-        kind: &'static str,
+        kind: Kind,
         lead: &str,
         items: impl Iterator<Item = String>,
-    ) {
+    ) -> Added<'_> {
         let items: Vec<_> = items.collect();
-        if !items.is_empty() {
-            self.add(verdict, kind, format!("{lead}: {}", words::some(items)));
+        if items.is_empty() {
+            Added(None)
+        } else {
+            self.add(verdict, kind, format!("{lead}: {}", words::some(items)))
         }
+    }
+
+    /// One line for all of `swarms`, which is on their ailing members.
+    pub(super) fn add_swarm_list<'a>(
+        &mut self,
+        status: &Status,
+        (verdict, kind): (Verdict, Kind),
+        lead: &str,
+        swarms: impl Iterator<Item = (&'a SwarmId, &'a Swarm<'a>)>,
+    ) {
+        let (names, members): (Vec<_>, Vec<_>) =
+            swarms.map(|(id, swarm)| (id.to_string(), swarm.ailing(status))).unzip();
+        self.add_list(verdict, kind, lead, names.into_iter()).on(members.concat());
     }
 
     fn add_service(&mut self, status: &Status) {
@@ -129,7 +179,7 @@ impl Findings {
                 "the directory's leader, {} on {}, cannot be reached from here at {}: open that port, or admit the node's new card",
                 leader.node, leader.host, leader.address
             );
-            self.add(Verdict::Degraded, "leaderless", message);
+            self.add(Verdict::Degraded, Kind::Leaderless, message).on([leader.node]);
         } else if status.leaderless {
             let silent = status.nodes.iter().filter(|node| node.role == NodeRole::Directory && !node.up);
             let remedy = match words::some(silent.map(|node| node.node)) {
@@ -138,41 +188,49 @@ impl Findings {
                 }
                 silent => format!("start {silent}, or use `swarmpost node declare-lost`"),
             };
-            self.add(Verdict::Degraded, "leaderless", format!("the directory has no leader: {remedy}"));
+            self.add(Verdict::Degraded, Kind::Leaderless, format!("the directory has no leader: {remedy}"))
+                .on(out_of(status, NodeRole::Directory));
         }
         if let Some(awaited) = &status.founding_waits_for {
-            return self.add(Verdict::Failing, "founding", format!("not founded yet: waiting for {awaited}"));
+            let message = format!("not founded yet: waiting for {awaited}");
+            return self.add(Verdict::Failing, Kind::Founding, message).on(silent(status));
         }
         if !status.awaited.is_empty() {
             let message = format!(
                 "the directory has restarted, and changes nothing until it hears from {}: start them, or declare them lost",
                 words::some(&status.awaited)
             );
-            self.add(Verdict::Degraded, "awaited", message);
+            self.add(Verdict::Degraded, Kind::Awaited, message).on(status.awaited.iter().copied());
         }
         let lead =
             "the map cannot change until more directory nodes sign it; start these, or read their logs";
-        self.add_list(Verdict::Degraded, "unsigned", lead, status.not_signing.iter().map(NodeId::to_string));
+        self.add_list(
+            Verdict::Degraded,
+            Kind::Unsigned,
+            lead,
+            status.not_signing.iter().map(NodeId::to_string),
+        )
+        .on(status.not_signing.iter().copied());
         if status.suspects_itself {
             let message =
                 "over a third of the fleet is silent, so the directory replaces nobody; check its own links";
-            self.add(Verdict::Degraded, "self_doubt", message.to_owned());
+            self.add(Verdict::Degraded, Kind::SelfDoubt, message.to_owned()).on(silent(status));
         }
         if let Some(shortage) = status.relay_shortage(&[]) {
             let verdict = if shortage.stops_mail { Verdict::Failing } else { Verdict::Degraded };
-            self.add(verdict, "relays", shortage.words);
+            self.add(verdict, Kind::Relays, shortage.words).on(out_of(status, NodeRole::Relay));
         }
-        let hosts_with = |duty| {
-            let relays =
-                status.nodes.iter().filter(|node| node.duty == Some(duty) && node.state == NodeState::Active);
-            relays.map(|relay| &relay.host).collect::<BTreeSet<_>>().len()
+        let relays = |duty| {
+            status.nodes.iter().filter(move |node| node.duty == Some(duty) && node.state == NodeState::Active)
         };
+        let hosts_with = |duty| relays(duty).map(|relay| &relay.host).collect::<BTreeSet<_>>().len();
         let single = Duty::ALL.into_iter().filter(|&duty| hosts_with(duty) == 1);
         let lead = "one relay host is left; admit another";
-        self.add_list(Verdict::Degraded, "one_relay", lead, single.map(|duty| duty.to_string()));
+        self.add_list(Verdict::Degraded, Kind::OneRelay, lead, single.clone().map(|duty| duty.to_string()))
+            .on(single.flat_map(relays).map(|relay| relay.node));
         let thin = Duty::ALL.into_iter().filter(|&duty| hosts_with(duty) == CRASHES_TOLERATED);
         let lead = "fewer than the three relay hosts that survive any two failures";
-        self.add_list(Verdict::Healthy, "few_relays", lead, thin.map(|duty| duty.to_string()));
+        self.add_list(Verdict::Healthy, Kind::FewRelays, lead, thin.map(|duty| duty.to_string()));
         let signers_up =
             status.signers.iter().filter(|node| status.node(**node).is_some_and(|node| node.up)).count();
         if !status.leaderless && signers_up <= status.signers.len() / 2 + 1 {
@@ -180,7 +238,7 @@ impl Findings {
                 "the directory has no node to spare: {signers_up} of {} are up",
                 status.signers.len()
             );
-            self.add(Verdict::Degraded, "directory", message);
+            self.add(Verdict::Degraded, Kind::Directory, message).on(out_of(status, NodeRole::Directory));
         }
     }
 
@@ -193,24 +251,24 @@ impl Findings {
             if swarm.is_silent() {
                 let message =
                     format!("no member of {id} is reporting; `swarmpost check` shows whether it takes mail");
-                self.add(Verdict::Failing, "silent", message);
+                self.add(Verdict::Failing, Kind::Silent, message).on(swarm.ailing(status));
             } else {
                 self.add(
                     Verdict::Failing,
-                    "waiting",
+                    Kind::Waiting,
                     format!("{id} refuses mail for {count} of {all} shards: {why}"),
-                );
+                )
+                .on(swarm.ailing(status));
             }
         }
-        self.add_list(
-            Verdict::Failing,
-            "waiting",
+        self.add_swarm_list(
+            status,
+            (Verdict::Failing, Kind::Waiting),
             "also refusing mail, or not reporting",
-            waiting.map(|(id, _)| id.to_string()),
+            waiting,
         );
         let cut_off = swarms.iter().filter(|(_, swarm)| swarm.is_undiallable(status));
-        let cut_off = cut_off.map(|(id, _)| id.to_string());
-        self.add_list(Verdict::Failing, "cut_off", "no member can be dialled", cut_off);
+        self.add_swarm_list(status, (Verdict::Failing, Kind::CutOff), "no member can be dialled", cut_off);
         let (shards, swarm_count) = (status.shards.len(), swarms.len());
         if status.founded && swarm_count > Genesis::swarms_max(shards) {
             let verdict = if shards < swarm_count { Verdict::Degraded } else { Verdict::Healthy };
@@ -218,46 +276,36 @@ impl Findings {
                 "too few shards: {shards} for {}, so load is uneven and more storage nodes add little",
                 words::count(swarm_count, "swarm")
             );
-            self.add(verdict, "few_shards", message);
+            self.add(verdict, Kind::FewShards, message);
         }
         let working = swarms.iter().filter(|(_, swarm)| status.founded && swarm.waiting().next().is_none());
         let unconfirmed =
             working.clone().filter(|(_, swarm)| swarm.with(&[Outlook::Unconfirmed]).next().is_some());
-        self.add_list(
-            Verdict::Degraded,
-            "unconfirmed",
+        self.add_swarm_list(
+            status,
+            (Verdict::Degraded, Kind::Unconfirmed),
             "no leader is reporting for some shards",
-            unconfirmed.map(|(id, _)| id.to_string()),
+            unconfirmed,
         );
         // An evicted member is in no list of nodes, so nothing else would miss it.
         let is_short = |shard: &&ShardStatus| {
             shard.voters.iter().filter(|voter| status.node(**voter).is_some()).count() < SWARM_MEMBERS_MIN
         };
         let short = working.clone().filter(|(_, swarm)| swarm.shards.iter().any(is_short));
-        self.add_list(
-            Verdict::Degraded,
-            "few_copies",
+        self.add_swarm_list(
+            status,
+            (Verdict::Degraded, Kind::FewCopies),
             "fewer than five copies, until a storage node on another host takes an evicted one's place",
-            short.map(|(id, _)| id.to_string()),
+            short,
         );
         let at_risk = working.filter(|(_, swarm)| swarm.spare_members().is_some_and(|spare| spare <= 0));
-        self.add_list(
-            Verdict::Degraded,
-            "at_risk",
-            "no member to spare",
-            at_risk.map(|(id, _)| id.to_string()),
-        );
+        self.add_swarm_list(status, (Verdict::Degraded, Kind::AtRisk), "no member to spare", at_risk);
         // It lasts when a host's name has been put right, and there are too few hosts to part them.
         let crowded = swarms.iter().filter(|(_, swarm)| {
             let members = swarm.members.iter().filter_map(|&member| status.node(member));
             members.clone().map(|member| &member.host).collect::<BTreeSet<_>>().len() < members.count()
         });
-        self.add_list(
-            Verdict::Degraded,
-            "shared_host",
-            "members share a host",
-            crowded.map(|(id, _)| id.to_string()),
-        );
+        self.add_swarm_list(status, (Verdict::Degraded, Kind::SharedHost), "members share a host", crowded);
 
         let moves: Vec<_> = status.shards.iter().filter_map(|shard| shard.moving.as_ref()).collect();
         if !moves.is_empty() {
@@ -268,12 +316,13 @@ impl Findings {
                 words::count(started, "shard"),
                 moves.len() - started
             );
-            self.add(Verdict::Healthy, "moving", message);
+            self.add(Verdict::Healthy, Kind::Moving, message);
         }
         let hot = status.shards.iter().filter(|shard| shard.hot);
+        let leaders = hot.clone().filter_map(|shard| shard.leader);
         let hot = hot
             .map(|shard| format!("{} in {} ({:.0}/s)", shard.shard, shard.swarm, shard.requests_per_second));
-        self.add_list(Verdict::Healthy, "hot", "hot", hot);
+        self.add_list(Verdict::Healthy, Kind::Hot, "hot", hot).on(leaders);
     }
 
     /// What keeps readers from shards that take mail.
@@ -282,35 +331,45 @@ impl Findings {
                     or declare it lost. Start each swarm that is down, or accept its loss. Waiting";
         self.add_list(
             Verdict::Degraded,
-            "awaits_locks",
+            Kind::AwaitsLocks,
             lead,
             status.awaiting_locks.iter().map(ToString::to_string),
-        );
+        )
+        .on(silent(status));
+        let voters = |shard: &ShardId| {
+            status.shards.get(shard.0 as usize).map(|shard| shard.voters.clone()).unwrap_or_default()
+        };
         let lead = "an entry is damaged in every running copy; start any member that is off, or else use `swarmpost network accept-loss`";
-        self.add_list(Verdict::Degraded, "damaged", lead, status.unmended.iter().map(ToString::to_string));
+        self.add_list(
+            Verdict::Degraded,
+            Kind::Damaged,
+            lead,
+            status.unmended.iter().map(ToString::to_string),
+        )
+        .on(status.unmended.iter().flat_map(voters));
     }
 
     /// One Degraded line, which gives the reasons of the first nodes that have one and names the rest.
     fn add_explained(
         &mut self,
         status: &Status,
-        kind: &'static str,
+        kind: Kind,
         lead: &str,
         explain: impl Fn(&NodeStatus) -> Option<String>,
     ) {
         let found = status.nodes.iter().filter_map(|node| Some((node.node, explain(node)?)));
-        let items = found.enumerate().map(|(place, (node, why))| match place {
+        let items = found.clone().enumerate().map(|(place, (node, why))| match place {
             ..EXPLAINED_MAX => format!("{node} ({why})"),
             _ => node.to_string(),
         });
-        self.add_list(Verdict::Degraded, kind, lead, items);
+        self.add_list(Verdict::Degraded, kind, lead, items).on(found.map(|(node, _)| node));
     }
 
     fn add_machines(&mut self, status: &Status) {
-        self.add_explained(status, "disk_failing", "disk failing, so counted as away", |node| {
+        self.add_explained(status, Kind::DiskFailing, "disk failing, so counted as away", |node| {
             node.disk_failure.clone()
         });
-        self.add_explained(status, "clone", "two processes with one key; stop the second", |node| {
+        self.add_explained(status, Kind::Clone, "two processes with one key; stop the second", |node| {
             node.twin.map(|twin| format!("it is set up for {} and connects from {}", twin.address, twin.from))
         });
         // Those of a shard that refuses mail are explained with their swarm.
@@ -320,11 +379,11 @@ impl Findings {
             _ => None,
         });
         let stuck: BTreeMap<_, _> = stuck.collect();
-        self.add_explained(status, "stuck", "copies that cannot go on", |node| {
+        self.add_explained(status, Kind::Stuck, "copies that cannot go on", |node| {
             stuck.get(&node.node).map(ToString::to_string)
         });
         let lead = "cannot be dialled, or lacks its links; open the ports, or admit the node's new card";
-        self.add_explained(status, "undiallable", lead, |node| {
+        self.add_explained(status, Kind::Undiallable, lead, |node| {
             node.undiallable.then(|| node.address.to_string())
         });
         let capped = status.nodes.iter().filter_map(|node| Some((node.node, node.capped_udp_bytes?)));
@@ -332,41 +391,51 @@ impl Findings {
             let lead = format!(
                 "UDP buffers are capped; set net.core.rmem_max and wmem_max to {wanted}, and restart"
             );
-            self.add_list(Verdict::Healthy, "udp_buffers", &lead, capped.map(|(node, _)| node.to_string()));
+            self.add_list(
+                Verdict::Healthy,
+                Kind::UdpBuffers,
+                &lead,
+                capped.clone().map(|(node, _)| node.to_string()),
+            )
+            .on(capped.map(|(node, _)| node));
         }
     }
 
     fn add_nodes(&mut self, status: &Status) {
         use Verdict::{Degraded, Healthy};
         let mut list = |verdict, kind, lead, pick: &dyn Fn(&NodeStatus) -> Option<String>| {
-            self.add_list(verdict, kind, lead, status.nodes.iter().filter_map(pick));
+            let (nodes, items): (Vec<_>, Vec<_>) =
+                status.nodes.iter().filter_map(|node| Some((node.node, pick(node)?))).unzip();
+            self.add_list(verdict, kind, lead, items.into_iter()).on(nodes);
         };
         let name = |node: &NodeStatus, wanted: bool| wanted.then(|| node.node.to_string());
         let lost = |node: &NodeStatus| node.state == NodeState::Lost;
-        list(Degraded, "disk", "short of disk", &|node| {
+        list(Degraded, Kind::Disk, "short of disk", &|node| {
             let least = (node.disk_stored_bytes / HEADROOM_DIVISOR).max(FREE_BYTES_MIN);
             let free = node.free_bytes.filter(|&free| node.up && free < least)?;
             Some(format!("{} ({} free)", node.node, words::bytes(free)))
         });
-        list(Degraded, "clock", "wrong clock", &|node| {
+        list(Degraded, Kind::Clock, "wrong clock", &|node| {
             let error = Duration::from_millis(node.clock_error_ms.unsigned_abs());
             let way = if node.clock_error_ms > 0 { "fast" } else { "slow" };
             (node.up && error > CLOCK_ERROR_MAX)
                 .then(|| format!("{} ({} {way})", node.node, words::time(error)))
         });
-        list(Degraded, "unreplaced", "lost and not yet replaced", &|node| {
+        list(Degraded, Kind::Unreplaced, "lost and not yet replaced", &|node| {
             name(node, lost(node) && node.shards_held > 0)
         });
-        list(Healthy, "lost", "lost (retire them to forget them)", &|node| {
+        list(Healthy, Kind::Lost, "lost (retire them to forget them)", &|node| {
             name(node, lost(node) && node.shards_held == 0)
         });
-        list(Healthy, "away", "away", &|node| {
+        list(Healthy, Kind::Away, "away", &|node| {
             (!node.up && !lost(node) && node.disk_failure.is_none())
                 .then(|| format!("{} ({})", node.node, words::time(node.silent_for)))
         });
-        list(Healthy, "not_ready", "not ready", &|node| name(node, status.founded && node.up && !node.ready));
-        list(Healthy, "retiring", "retiring", &|node| name(node, node.state == NodeState::Retiring));
-        list(Healthy, "spare", "in no swarm", &|node| {
+        list(Healthy, Kind::NotReady, "not ready", &|node| {
+            name(node, status.founded && node.up && !node.ready)
+        });
+        list(Healthy, Kind::Retiring, "retiring", &|node| name(node, node.state == NodeState::Retiring));
+        list(Healthy, Kind::Spare, "in no swarm", &|node| {
             let working = node.role == NodeRole::Storage && node.state == NodeState::Active && node.up;
             name(node, status.founded && working && node.swarm.is_none())
         });
@@ -376,230 +445,25 @@ impl Findings {
             *releases.entry(release).or_default() += 1;
         }
         if releases.len() > 1 {
+            let commonest = releases.iter().max_by_key(|(_, count)| **count).map(|(release, _)| *release);
+            let others = status.nodes.iter().filter(|node| node.up && node.release.as_deref() != commonest);
             let releases = releases.iter().map(|(release, count)| format!("{release} on {count}"));
-            self.add_list(Healthy, "releases", "mixed releases", releases);
+            self.add_list(Healthy, Kind::Releases, "mixed releases", releases)
+                .on(others.map(|node| node.node));
         }
     }
+}
+
+fn silent(status: &Status) -> impl Iterator<Item = NodeId> {
+    status.nodes.iter().filter(|node| !node.up && node.state != NodeState::Lost).map(|node| node.node)
+}
+
+/// The nodes in `role` that do not serve, or all of them if each seems to.
+fn out_of(status: &Status, role: NodeRole) -> Vec<NodeId> {
+    let all = status.nodes.iter().filter(|node| node.role == role);
+    let has_out = all.clone().any(|node| !node.ready || node.undiallable);
+    all.filter(|node| !has_out || !node.ready || node.undiallable).map(|node| node.node).collect()
 }
 
 #[cfg(test)]
-mod tests {
-    use swarmpost_base::{ShardId, SwarmId};
-    use swarmpost_directory::admin::{CopyStatus, Move, SiteStatus, SwarmStatus};
-    use swarmpost_map::Policy;
-
-    use super::*;
-
-    /// 1,800 storage nodes, then 200 relays, then 5 directory nodes.
-    fn full_fleet() -> Status {
-        let node = |number: u32| NodeStatus {
-            duty: (1800..2000).contains(&number).then(|| Duty::ALL[number as usize / 10 % 3]),
-            key: swarmpost_base::PublicKey([0; 32]),
-            node: NodeId(number),
-            role: match number {
-                ..1800 => NodeRole::Storage,
-                1800..2000 => NodeRole::Relay,
-                _ => NodeRole::Directory,
-            },
-            state: NodeState::Active,
-            host: format!("host-{}", if number < 1800 { number % 180 } else { number / 10 }),
-            address: ([10, 0, 0, 1], 7400).into(),
-            swarm: (number < 1800).then_some(SwarmId(number / 6)),
-            up: true,
-            ready: true,
-            disk_failure: None,
-            twin: None,
-            undiallable: false,
-            capped_udp_bytes: None,
-            metrics_address: None,
-            silent_for: Duration::ZERO,
-            release: Some("1.0.0".to_owned()),
-            clock_error_ms: 40,
-            free_bytes: Some(50_000_000_000),
-            stored_bytes: 27_000_000_000,
-            disk_stored_bytes: 27_000_000_000,
-            shards_held: 14,
-        };
-        let members = |swarm: u32| (swarm * 6..swarm * 6 + 6).map(NodeId);
-        let shard = |number: u32| ShardStatus {
-            shard: ShardId(number),
-            swarm: SwarmId(number % 300),
-            outlook: Outlook::Serving,
-            leader: members(number % 300).next(),
-            voters: members(number % 300).collect(),
-            copies: members(number % 300)
-                .map(|node| CopyStatus { node, health: Some(CopyHealth::Current) })
-                .collect(),
-            spare_voters: 2,
-            moving: None,
-            bytes: 2_000_000_000,
-            requests_per_second: 1.0,
-            hot: false,
-        };
-        Status {
-            version: 9,
-            unmended: BTreeSet::new(),
-            unreached_leader: None,
-            awaiting_locks: BTreeSet::new(),
-            not_signing: Vec::new(),
-            sites: vec![SiteStatus {
-                name: "all".into(),
-                nodes: (0..2005).map(NodeId).collect(),
-                ..SiteStatus::default()
-            }],
-            leader: NodeId(2000),
-            leaderless: false,
-            founded: true,
-            founding_waits_for: None,
-            serving: true,
-            ready: true,
-            settled: true,
-            suspects_itself: false,
-            listening: false,
-            awaited: Vec::new(),
-            policy: Policy::default(),
-            pass_epochs: vec![1],
-            signers: (2000..2005).map(NodeId).collect(),
-            nodes: (0..2005).map(node).collect(),
-            swarms: (0..300)
-                .map(|swarm| SwarmStatus { swarm: SwarmId(swarm), members: members(swarm).collect() })
-                .collect(),
-            shards: (0..4096).map(shard).collect(),
-        }
-    }
-
-    fn found(status: &Status) -> Vec<(Verdict, String)> {
-        Findings::of(status).0.into_iter().map(|finding| (finding.verdict, finding.message)).collect()
-    }
-
-    #[test]
-    fn a_restart_is_healthy_and_a_wrong_clock_or_a_full_disk_is_not() {
-        let mut status = full_fleet();
-        assert_eq!(found(&status), []);
-        (status.nodes[1].up, status.nodes[1].silent_for) = (false, Duration::from_secs(12));
-        status.nodes[2].clock_error_ms = -600_000;
-        status.nodes[3].free_bytes = Some(6_000_000_000);
-        let expected = [
-            (Verdict::Degraded, "short of disk: n3 (6.00 GB free)"),
-            (Verdict::Degraded, "wrong clock: n2 (10m slow)"),
-            (Verdict::Healthy, "away: n1 (12s)"),
-        ];
-        assert_eq!(found(&status), expected.map(|(verdict, message)| (verdict, message.to_owned())));
-    }
-
-    #[test]
-    fn a_shared_disk_is_short_by_what_all_its_nodes_store() {
-        let mut status = full_fleet();
-        status.nodes[3].disk_stored_bytes = 270_000_000_000;
-        assert_eq!(found(&status), [(Verdict::Degraded, "short of disk: n3 (50.00 GB free)".to_owned())]);
-    }
-
-    #[test]
-    fn one_of_three_sites_whose_loss_would_stop_mail_is_not_healthy() {
-        let mut status = full_fleet();
-        let site = |first| SiteStatus {
-            nodes: (first..2005).step_by(3).map(NodeId).collect(),
-            ..SiteStatus::default()
-        };
-        status.sites = [0, 1, 2].map(site).into();
-        assert_eq!(found(&status), []);
-        status.sites[0].stops.insert(SwarmId(0));
-        assert_eq!(Findings::of(&status).kinds(Verdict::Degraded), ["site_stops_mail"].into());
-    }
-
-    #[test]
-    fn a_change_that_cannot_get_its_signatures_is_not_healthy() {
-        let status = Status { not_signing: vec![NodeId(2001)], ..full_fleet() };
-        assert_eq!(Findings::of(&status).kinds(Verdict::Degraded), ["unsigned"].into());
-    }
-
-    #[test]
-    fn a_leader_that_cannot_be_reached_is_named() {
-        let status = Status { leaderless: true, unreached_leader: Some(NodeId(2001)), ..full_fleet() };
-        assert!(
-            found(&status)[0].1.starts_with("the directory's leader, n2001 on host-200, cannot be reached")
-        );
-    }
-
-    #[test]
-    fn too_few_shards_and_capped_buffers_are_said() {
-        let mut status = full_fleet();
-        status.nodes[1800].capped_udp_bytes = Some((212_992, 8 << 20));
-        status.shards.truncate(899);
-        assert_eq!(Findings::of(&status).kinds(Verdict::Healthy), ["few_shards", "udp_buffers"].into());
-        status.shards.truncate(299);
-        assert_eq!(Findings::of(&status).kinds(Verdict::Degraded), ["few_shards"].into());
-    }
-
-    #[test]
-    fn nodes_that_turn_workers_away_are_named_first_and_are_not_healthy() {
-        let mut status = full_fleet();
-        status.nodes[1].up = false;
-        let Findings(findings) = Findings::of(&status).with_overloaded(&[NodeId(7), NodeId(1800)]);
-        assert_eq!((findings[0].verdict, findings[0].kind), (Verdict::Degraded, "overloaded"));
-        assert!(findings[0].message.ends_with(": n7, n1800"), "{findings:?}");
-    }
-
-    #[test]
-    fn the_page_has_a_tile_for_each_swarm_and_keeps_what_nodes_say_as_text() {
-        let mut status = full_fleet();
-        status.nodes[1].disk_failure = Some("<img src=x>".to_owned());
-        status.nodes[5].up = false;
-        status.shards[7].outlook = Outlook::Refusing;
-        let page = crate::operator::dashboard::page(Some((&status, &Findings::of(&status))));
-        let tiles = |class| page.matches(&format!("class=\"{class}\" title")).count();
-        assert_eq!([tiles("healthy"), tiles("failing")], [299, 1]);
-        assert!(page.contains("<td>n5</td><td>host-5</td><td>storage</td>"), "{page}");
-        assert!(page.contains("&lt;img src=x&gt;") && page.len() < 50_000);
-    }
-
-    #[test]
-    fn a_duty_on_two_hosts_is_said() {
-        let mut status = full_fleet();
-        let middles = status.nodes.iter_mut().filter(|node| node.duty == Some(Duty::Middle));
-        middles.for_each(|node| node.host = format!("middle-{}", node.node.0 % 2));
-        let [(Verdict::Healthy, message)] = &found(&status)[..] else { panic!("{:?}", found(&status)) };
-        assert!(message.ends_with(": middle"), "{message}");
-    }
-
-    #[test]
-    fn what_an_eviction_leaves_short_is_degraded() {
-        let mut status = full_fleet();
-        status.nodes.remove(0);
-        assert_eq!(found(&status), [], "five of six are left");
-        status.nodes.remove(0);
-        status.nodes.retain(|node| node.duty != Some(Duty::Middle) || node.host == "host-182");
-        assert_eq!(Findings::of(&status).kinds(Verdict::Degraded), ["few_copies", "one_relay"].into());
-    }
-
-    #[test]
-    fn a_swarm_that_no_relay_could_dial_is_failing() {
-        let mut status = full_fleet();
-        status.nodes[..5].iter_mut().for_each(|node| node.undiallable = true);
-        assert_eq!(found(&status)[0].0, Verdict::Degraded);
-        status.nodes[5].up = false;
-        assert_eq!(found(&status)[0], (Verdict::Failing, "no member can be dialled: swarm0".to_owned()));
-    }
-
-    #[test]
-    fn a_full_fleet_with_everything_wrong_fits_one_screen() {
-        let mut status = full_fleet();
-        for (index, node) in status.nodes.iter_mut().enumerate() {
-            node.state = [NodeState::Active, NodeState::Retiring, NodeState::Lost][index % 3];
-            (node.up, node.ready, node.swarm, node.free_bytes) = (index % 2 == 0, false, None, Some(0));
-            (node.clock_error_ms, node.release) = (90_000, Some(format!("1.0.{}", index % 50)));
-        }
-        for (index, shard) in status.shards.iter_mut().enumerate() {
-            (shard.spare_voters, shard.hot) = (-(index as i32 % 2), true);
-            shard.outlook = [Outlook::Unconfirmed, Outlook::Refusing][index % 2];
-            shard.moving = Some(Move { to: SwarmId(0), started: index % 2 == 0, bytes_left: 1 });
-            shard.copies.iter_mut().for_each(|copy| copy.health = None);
-        }
-        let findings = found(&status);
-        assert_eq!(findings[0].0, Verdict::Failing);
-        assert!(
-            findings.len() <= 22 && findings.iter().all(|(_, message)| message.len() < 240),
-            "{findings:#?}"
-        );
-    }
-}
+mod tests;

@@ -12,7 +12,7 @@ use swarmpost_node::files;
 use swarmpost_wire::report::Reached;
 
 use super::findings::{Findings, Verdict};
-use super::{released, session::Session, words};
+use super::{released, remedies::Kind, session::Session, words};
 
 /// The highest version of the map that a status has shown.
 const VERSION_FILE: &str = "version-seen";
@@ -90,7 +90,7 @@ pub async fn add_findings(session: &mut Session, status: &Status, findings: &mut
              If every node was restored from a backup by an earlier release, run `swarmpost network new-history`",
             words::some(claimed)
         );
-        findings.add(Verdict::Healthy, "claimed_loss", message);
+        findings.add(Verdict::Healthy, Kind::ClaimedLoss, message);
     }
     if is_seen_in(session, status, network).await {
         findings.add_restore();
@@ -101,7 +101,7 @@ pub async fn add_findings(session: &mut Session, status: &Status, findings: &mut
              If every node was restored, run `swarmpost network new-history`",
             words::some(shards)
         );
-        findings.add(Verdict::Degraded, "proven_loss", message);
+        findings.add(Verdict::Degraded, Kind::ProvenLoss, message);
         findings.0.sort_by_key(|finding| finding.verdict);
     }
 }

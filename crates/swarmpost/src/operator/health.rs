@@ -44,19 +44,7 @@ pub async fn status(mut session: Session, wait: Option<Duration>, output: Output
         }
         status = look(&mut session, true).await?;
     }
-    let overloaded = overview::overloaded(&mut session, &status).await?;
-    let mut findings = Findings::of(&status).with_overloaded(&overloaded);
-    if Operator::read_key(&session.folder).is_ok_and(|key| key.public() != session.operator.key.public())
-        && !session.is_monitor()
-    {
-        findings.add_earlier_key();
-    }
-    let rulings = session.facts.rulings();
-    let evicted = status.nodes.iter().filter(|node| rulings.evicts(node.key, node.node, &node.host));
-    findings.add_evicted(evicted.map(|node| node.node).collect());
-    going_back::add_findings(&mut session, &status, &mut findings).await;
-    super::deposits::add_findings(&mut session, &mut findings).await;
-    let Findings(findings) = findings;
+    let Findings(findings) = findings(&mut session, &status).await?;
     let verdict = findings.first().map_or(Verdict::Healthy, |worst| worst.verdict);
     let with = |role| status.nodes.iter().filter(|node| node.role == role).count();
     let (relays, storage, directory) =
@@ -85,7 +73,7 @@ pub async fn status(mut session: Session, wait: Option<Duration>, output: Output
         "swarms": status.swarms.len(),
         "shards": status.shards.len(),
         "bytes": bytes,
-        "findings": findings,
+        "findings": Vec::from_iter(findings.iter().map(|finding| finding.fields(&status))),
     });
     output.result("network_status", &fields, lines.join("\n"))?;
     if verdict != Verdict::Healthy {
@@ -95,4 +83,21 @@ pub async fn status(mut session: Session, wait: Option<Duration>, output: Output
     } else {
         Ok(())
     }
+}
+
+/// All that `status` and the operator's folder show.
+pub async fn findings(session: &mut Session, status: &Status) -> anyhow::Result<Findings> {
+    let overloaded = overview::overloaded(session, status).await?;
+    let mut findings = Findings::of(status).with_overloaded(&overloaded);
+    if Operator::read_key(&session.folder).is_ok_and(|key| key.public() != session.operator.key.public())
+        && !session.is_monitor()
+    {
+        findings.add_earlier_key();
+    }
+    let rulings = session.facts.rulings();
+    let evicted = status.nodes.iter().filter(|node| rulings.evicts(node.key, node.node, &node.host));
+    findings.add_evicted(evicted.map(|node| node.node).collect());
+    going_back::add_findings(session, status, &mut findings).await;
+    super::deposits::add_findings(session, &mut findings).await;
+    Ok(findings)
 }

@@ -10,6 +10,7 @@ mod eviction;
 mod fact_file;
 mod facts;
 mod findings;
+mod fleet;
 mod going_back;
 mod health;
 mod key;
@@ -22,6 +23,7 @@ mod overview;
 mod passes;
 mod recovery;
 mod released;
+mod remedies;
 mod reseating;
 mod restart;
 mod seeking;
@@ -44,6 +46,16 @@ use crate::{block_on, output::Output};
 /// Top-level commands.
 #[derive(Subcommand)]
 pub enum Command {
+    /// Set up, change, upgrade and back up a whole fleet from one file, as its operator
+    Fleet {
+        #[command(flatten)]
+        folder: Folder,
+        #[command(subcommand)]
+        command: fleet::Command,
+    },
+    /// Print the level of the protocol that this program speaks. `fleet` asks hosts' programs this
+    #[command(hide = true)]
+    Level,
     /// Create and look after a network, as its operator
     Network {
         #[command(flatten)]
@@ -219,6 +231,8 @@ pub enum NodeCommand {
 pub fn run(command: Command, output: Output) -> anyhow::Result<()> {
     block_on(async {
         match command {
+            Command::Fleet { folder, command } => fleet::run(folder, command, output).await,
+            Command::Level => crate::output::print_line(&swarmpost_wire::LEVEL.to_string()),
             Command::Network { folder, command } => run_network(&folder, command, output).await,
             Command::Swarm { folder, command: SwarmCommand::List } => {
                 swarms::list(folder.open_to_look(output).await?, output).await

@@ -35,6 +35,10 @@ pub struct Selection {
 }
 
 impl Selection {
+    pub fn of(folder: &Folder, nodes: Vec<NodeId>, hosts: Vec<String>) -> Self {
+        Self { folder: folder.clone(), nodes, host: hosts, site: Vec::new() }
+    }
+
     pub async fn open(&self, output: Output) -> anyhow::Result<(Session, Vec<NodeId>)> {
         self.select(false, output).await
     }

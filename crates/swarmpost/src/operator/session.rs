@@ -22,7 +22,7 @@ const SEARCH_GAP: Duration = Duration::from_secs(3);
 /// Members give up on an election after five seconds, and say so.
 const ELECTION_WAIT: Duration = Duration::from_secs(6);
 
-#[derive(Args)]
+#[derive(Args, Clone)]
 pub struct Folder {
     /// The operator's folder, with operator.key and network.toml
     #[arg(long, global = true, env = "SWARMPOST_OPERATOR", default_value = ".", value_name = "FOLDER")]
@@ -58,12 +58,17 @@ impl Folder {
 
     /// For a command that cannot go on without [`Session::merge`].
     pub async fn open_unmerged(&self, output: Output) -> anyhow::Result<Session> {
+        let mut session = self.open_unasked(output)?;
+        session.fall_back_to_earlier_key().await?;
+        Ok(session)
+    }
+
+    /// For a command that may have to start the nodes first.
+    pub fn open_unasked(&self, output: Output) -> anyhow::Result<Session> {
         let operator = Operator::open(&self.dir).map_err(|error| {
             Exit::BadInput.because(format!("{error:#}; --dir names the operator's folder"))
         })?;
-        let mut session = self.session(operator, output);
-        session.fall_back_to_earlier_key().await?;
-        Ok(session)
+        Ok(self.session(operator, output))
     }
 
     /// For a command that changes nothing, which a folder from `network monitor-key` may run too.

@@ -8,7 +8,7 @@ use swarmpost_base::{SigningKey, system_random};
 use swarmpost_directory::shortages;
 use swarmpost_facts::Setting;
 use swarmpost_local::Operator;
-use swarmpost_map::{Genesis, NodeRole, Roster};
+use swarmpost_map::{Genesis, NodeCard, NodeRole, Roster};
 use swarmpost_node::files::NETWORK_FILE;
 
 use super::{cards::Cards, session::Session, words};
@@ -46,27 +46,34 @@ pub struct Settings {
     copy_bytes_per_second: Option<u64>,
 }
 
+/// A new key, and a network with the default settings. Nothing is written.
+pub fn new_network(cards: Vec<NodeCard>, expect_nodes: Option<usize>) -> anyhow::Result<Operator> {
+    let storage = cards.iter().filter(|card| card.role == NodeRole::Storage).count();
+    let shards = Genesis::shards_for(expect_nodes.unwrap_or(storage.max(EXPECTED_STORAGE_NODES_MIN)));
+    let key = SigningKey::generate(&mut system_random());
+    let genesis =
+        Genesis::new(&key, rand::random(), shards, cards).map_err(|error| Exit::BadInput.because(error))?;
+    Ok(Operator::new(key, genesis))
+}
+
 pub fn init(folder: &Path, init: Init, output: Output) -> anyhow::Result<()> {
     let cards = init.cards.read()?;
     init.cards.check_addresses(&cards, &Roster::default())?;
-    let storage = cards.iter().filter(|card| card.role == NodeRole::Storage).count();
-    let shards = Genesis::shards_for(init.expect_nodes.unwrap_or(storage.max(EXPECTED_STORAGE_NODES_MIN)));
-    let key = SigningKey::generate(&mut system_random());
-    let mut genesis =
-        Genesis::new(&key, rand::random(), shards, cards).map_err(|error| Exit::BadInput.because(error))?;
+    let mut operator = new_network(cards, init.expect_nodes)?;
+    let genesis = &mut operator.genesis;
     let Settings { retention, replace_after, mailbox_bytes, copy_bytes_per_second } = init.settings;
     let policy = genesis.policy.with(retention, replace_after, mailbox_bytes, copy_bytes_per_second);
     genesis.policy = policy.map_err(|reason| Exit::BadInput.because(reason))?;
     if Operator::exists(folder) {
         return Err(Exit::BadInput.because(format!("{} already holds a network", folder.display())));
     }
-    let nodes = genesis.nodes.len();
+    let (nodes, shards) = (genesis.nodes.len(), genesis.shard_count);
     let hosts_with = |role| {
         let cards = genesis.nodes.iter().filter(|card| card.role == role);
         cards.map(|card| card.host.to_ascii_lowercase()).collect::<BTreeSet<_>>().len()
     };
     let missing: Vec<_> = shortages(hosts_with).collect();
-    Operator::new(key, genesis).save(folder)?;
+    operator.save(folder)?;
     let (file, most) = (folder.join(NETWORK_FILE), Genesis::storage_nodes_max(shards as usize));
     output.result(
         "network",

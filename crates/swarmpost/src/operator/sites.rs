@@ -9,7 +9,7 @@ use swarmpost_map::{NodeRole, NodeState};
 
 use super::findings::{Findings, Verdict};
 use super::nodes::{self, Selection};
-use super::{overview, session::Session, words};
+use super::{overview, remedies::Kind, session::Session, words};
 use crate::output::Output;
 
 /// With fewer, no placement survives the loss of any one.
@@ -96,17 +96,19 @@ impl Findings {
         if status.sites.is_empty() {
             let message =
                 "sites are unknown, so the loss of one may lose mail: see `swarmpost node set-site`";
-            return self.add(Healthy, "sites_unknown", message.to_owned());
+            self.add(Healthy, Kind::SitesUnknown, message.to_owned());
+            return;
         }
         let lives = |node: &&NodeStatus| node.state != NodeState::Lost;
         let homeless = status.nodes.iter().filter(lives).filter(|node| status.site_of(node.node).is_none());
-        let homeless: BTreeSet<_> = homeless.map(|node| node.host.clone()).collect();
+        let hosts: BTreeSet<_> = homeless.clone().map(|node| node.host.clone()).collect();
         self.add_list(
             Degraded,
-            "sites_unknown",
+            Kind::SitesUnknown,
             "site unknown; use `swarmpost node set-site`",
-            homeless.into_iter(),
-        );
+            hosts.into_iter(),
+        )
+        .on(homeless.map(|node| node.node));
 
         let living = status.sites.iter().filter(|site| nodes_in(status, site).any(|node| lives(&node)));
         let storing = living
@@ -115,35 +117,44 @@ impl Findings {
         if storing.count() == 2 {
             self.add(
                 Healthy,
-                "two_sites",
+                Kind::TwoSites,
                 "only two sites hold mail, so swarms have up to three voters in each".to_owned(),
             );
         }
         let crowded: BTreeSet<_> = status.sites.iter().flat_map(|site| &site.crowds).collect();
         let lead = "too many voters in one site; if no shards are moving, add storage in the smaller sites";
-        self.add_list(Degraded, "crowded_site", lead, crowded.iter().map(ToString::to_string));
+        let crowding = status.sites.iter().flat_map(|site| {
+            nodes_in(status, site).filter(|node| node.swarm.is_some_and(|swarm| site.crowds.contains(&swarm)))
+        });
+        self.add_list(Degraded, Kind::CrowdedSite, lead, crowded.iter().map(ToString::to_string))
+            .on(crowding.map(|node| node.node));
 
         let avoidable = if living.count() >= SITES_ADVISED { Degraded } else { Healthy };
         let mut list = |verdict, kind, lead, detail: &dyn Fn(&SiteStatus) -> Option<String>| {
             let sites =
                 status.sites.iter().filter_map(|site| Some(format!("{}{}", site.name, detail(site)?)));
-            self.add_list(verdict, kind, lead, sites);
+            let there = status.sites.iter().filter(|site| detail(site).is_some());
+            self.add_list(verdict, kind, lead, sites).on(there.flat_map(|site| site.nodes.iter().copied()));
         };
         let swarms = |swarms: &BTreeSet<_>| {
             (!swarms.is_empty()).then(|| format!(" ({})", words::count(swarms.len(), "swarm")))
         };
-        list(avoidable, "site_loses_mail", "a site whose loss would lose mail", &|site| swarms(&site.loses));
-        list(avoidable, "site_stops_mail", "a site whose loss would stop mail", &|site| swarms(&site.stops));
+        list(avoidable, Kind::SiteLosesMail, "a site whose loss would lose mail", &|site| {
+            swarms(&site.loses)
+        });
+        list(avoidable, Kind::SiteStopsMail, "a site whose loss would stop mail", &|site| {
+            swarms(&site.stops)
+        });
         list(
             avoidable,
-            "site_stops_relays",
+            Kind::SiteStopsRelays,
             "a site whose loss would stop all mail; admit relays elsewhere with --duty",
             &|site| (!site.sole_duties.is_empty()).then(|| format!(" ({})", words::some(&site.sole_duties))),
         );
-        list(avoidable, "site_stops_directory", "a site whose loss would stop the directory", &|site| {
+        list(avoidable, Kind::SiteStopsDirectory, "a site whose loss would stop the directory", &|site| {
             site.stops_directory.then(String::new)
         });
-        list(Degraded, "slow_site", "slow or cut off, so leaders and paths avoid it", &|site| {
+        list(Degraded, Kind::SlowSite, "slow or cut off, so leaders and paths avoid it", &|site| {
             let round_trip = site.round_trip.map(|time| format!(" ({} ms)", time.as_millis()));
             (site.slow && nodes_in(status, site).any(|node| lives(&node)))
                 .then(|| round_trip.unwrap_or_default())
