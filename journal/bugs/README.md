@@ -852,6 +852,7 @@ The older bugs above are not counted. Fixes caused 79 of the new ones: N2061, N2
 - [N4520: a leader that hears its swarm ever later holds up its shard's sends](N4520-leader-that-hears-late-keeps-the-lead.md)
 - [N4489: a revision of a message that has gone from its sender's device forgets its timer and urgency](N4489-late-revision-forgets-timer.md)
 - [N4490: a withdrawal without a letter hid a message that another device had sent](N4490-withdrawal-of-anothers-send.md)
+- [N4620: a restarted member told systemd that it had started, before it had caught up](N4620-systemd-is-told-too-early.md)
 
 ## Without a number
 

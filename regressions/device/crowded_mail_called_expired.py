@@ -33,7 +33,7 @@ need(CONTROL or "crowded" in first.err, "nothing had to wait")
 (disk / "filler").unlink()
 second = reader("fetch").must()
 counts = [len(one.lines("message")) for one in (first, second)]
-subprocess.run(["umount", disk])
+subprocess.run(["umount", "--lazy", disk])
 verdict(
     sum(counts) == 1080 and "expired" not in second.err,
     f"of 1080, two fetches print {counts}, and say {first.err.strip()} {second.err.strip()}",

@@ -9,7 +9,7 @@ import signal
 import time
 
 from local_network import CONTROL, Worker, each, need, verdict, within
-from rig import Machine, admit, found, op, run, settle
+from rig import Machine, admit, found, op, run, say, settle
 
 RETENTION = 50
 _, _, (first, second, *burnt) = found()
@@ -29,7 +29,11 @@ need("last copy" in run("network", "status").out, "the status advises retiring t
 
 def bring_back(member: Machine) -> None:
     member.start()
-    need(within(60, lambda: len(list(member.data.glob("set-aside/*/handed-over"))) == 12), "a hand-over never ended")
+    if not within(60, lambda: len(list(member.data.glob("set-aside/*/handed-over"))) == 12):
+        op("network", "status")
+        say(member.log()[-4000:])
+        folders = {log.name: (log / "handed-over").exists() for log in sorted(member.data.glob("set-aside/*"))}
+        need(False, f"a hand-over never ended; whether each log is marked: {folders}")
 
 
 each(bring_back, [first, second] if CONTROL else [first])

@@ -16,7 +16,7 @@ import time
 from pathlib import Path
 from typing import Any
 
-from local_network import MEMORY, NET, ROOT, Node, Result, Worker, need, run, spawn, up, within
+from local_network import MEMORY, NET, ROOT, Node, Result, Worker, need, run, spare_address, spawn, up, within
 
 HOUR, DAY = 3600, 86400
 SHIM = ROOT / "clocks.so"
@@ -59,7 +59,7 @@ class World:
         joined = []
         for _ in range(count):
             name = f"new{len(self.nodes)}"
-            folder, address = ROOT / name, self.nodes[0].spare_address()
+            folder, address = ROOT / name, spare_address()
             run(
                 "node",
                 "init",

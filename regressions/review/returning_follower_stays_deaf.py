@@ -8,7 +8,7 @@ import subprocess
 import threading
 import time
 
-from local_network import CONTROL, NET, ROOT, Node, Worker, need, run, spawn, up, verdict, within
+from local_network import CONTROL, NET, ROOT, Node, Worker, need, run, spare_address, spawn, up, verdict, within
 
 WAIT = 120
 
@@ -20,12 +20,9 @@ need(sender.send(reader.address, "before") and reader.fetch() == ["before"], "ma
 nodes = run("node", "list", "--json").must().lines("node")
 old = [line for line in nodes if line.get("duty") == "read"]
 need(old, "no read relays are listed")
-any_node = Node(next(NET.glob("nodes/*/node.toml")).parent)
 for number in range(len(old)):
     folder = ROOT / f"new{number}"
-    run(
-        "node", "init", "--dir", folder, "--role", "relay", "--host", folder.name, "--address", any_node.spare_address()
-    ).must()
+    run("node", "init", "--dir", folder, "--role", "relay", "--host", folder.name, "--address", spare_address()).must()
     shutil.copy(NET / "network.toml", folder)
     run("network", "admit", folder, "--duty", "read", "--shared-address").must()
     Node(folder).start()

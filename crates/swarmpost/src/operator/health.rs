@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use serde_json::json;
 use swarmpost_directory::admin::Status;
 use swarmpost_local::Operator;
-use swarmpost_map::NodeRole;
+use swarmpost_map::{NodeRole, NodeState};
 
 use super::findings::{Findings, Verdict};
 use super::session::Session;
@@ -79,7 +79,7 @@ pub async fn status(mut session: Session, wait: Option<Duration>, output: Output
     if verdict != Verdict::Healthy {
         Err(Exit::Unhealthy.because("the network needs attention"))
     } else if wait.is_some() && !(status.ready && status.settled) {
-        Err(Exit::Unhealthy.because("the network did not settle in time"))
+        Err(Exit::Unhealthy.because(format!("the network did not settle in time: {}", awaited(&status))))
     } else {
         Ok(())
     }
@@ -100,4 +100,23 @@ pub async fn findings(session: &mut Session, status: &Status) -> anyhow::Result<
     going_back::add_findings(session, status, &mut findings).await;
     super::deposits::add_findings(session, &mut findings).await;
     Ok(findings)
+}
+
+/// What keeps a healthy network from being ready and settled.
+fn awaited(status: &Status) -> String {
+    let unready = status.nodes.iter().filter(|node| node.state == NodeState::Active && !node.ready);
+    let retiring = status.nodes.iter().filter(|node| node.state == NodeState::Retiring);
+    let moving = status.shards.iter().filter(|shard| shard.moving.is_some());
+    let lists = [
+        ("away or not ready", words::some(unready.map(|node| node.node))),
+        ("retiring", words::some(retiring.map(|node| node.node))),
+        ("moving", words::some(moving.map(|shard| shard.shard))),
+    ];
+    let named = lists.iter().filter(|(_, names)| !names.is_empty());
+    let named: Vec<_> = named.map(|(state, names)| format!("{names} {state}")).collect();
+    match (named.is_empty(), status.settled) {
+        (false, _) => named.join("; "),
+        (true, true) => "some node has yet to report the newest map".to_owned(),
+        (true, false) => "the directory has yet to plan or sign a change".to_owned(),
+    }
 }

@@ -1,0 +1,16 @@
+# Tracing the failures that refused a day's work
+
+**The problem.** A run of CI failed three scripts, and earlier runs had failed [four more](stages-side-by-side.md#runs). All had been put down to load. None of those that were reproduced was plain starvation.
+
+**How to find one.** Run 12 to 18 copies of a script on one core, with `taskset`. That reorders events within seconds, and leaves the other cores alone.
+
+| test | cause | shown by | fix |
+|---|---|---|---|
+| `dns_name_never_tried` | The kit had the system choose a free TCP port, closed it, and started a relay there. Any worker on the machine could hold that port for UDP. The relay ended, and a node that is away leaves a network healthy but never ready | With 8,000 UDP ports held in a namespace, the old script failed with CI's words after 97 s, where CI had 95. The new one passed | `spare_address` counts ports below the system's range, on a loopback address of its own. Two more scripts chose ports in the old way |
+| `systemd_is_told` | **The product's:** [N4620](../../bugs/N4620-systemd-is-told-too-early.md) | Pausing the other members for 2 s | See there |
+| `deleted_text_stays_in_free_blocks` | A command returns once its home's owner has closed the store, which is before that process has ended | Reading the code | It syncs the file system, and unmounts lazily, as every script now does |
+| `used_id_blocks_move_posts` | Its set-up wanted exit 3 for posts to a closed group. If the news of the closure comes while they are on their way, the device gives up their other route. They are then rightly unknown | Over half of 42 runs, with 14 on one core | It requires that both wait because "the group is closed" |
+
+**Wrong guess.** A network that does not settle was taken for a fault of gathering leaders. That needs three swarms, and the script has one.
+
+**Failures now say why.** `network status --wait` names the nodes and shards that it still waited for. A script that fails prints the status's findings, the nodes' last warnings, and the error with which any node ended.
