@@ -4,6 +4,7 @@
 - [A lab that tells the truth](honest-lab.md)
 - [Running every test in CI](ci.md)
 - [From four steps to stages that run side by side](stages-side-by-side.md)
+- [Tracing the failures that refused a day's work](what-failed-at-random.md)
 - [Which scripts the simulator replaces](fewer-slow-scripts.md)
 - [Tests that passed, and then failed on the same commit](unsteady-tests.md)
 - [Why the web app's tests failed at random](unsteady-browser-tests.md)

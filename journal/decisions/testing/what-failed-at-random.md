@@ -1,6 +1,6 @@
 # Tracing the failures that refused a day's work
 
-**The problem.** A run of CI failed three scripts, and earlier runs had failed [four more](stages-side-by-side.md#runs). All had been put down to load. None of those that were reproduced was plain starvation.
+**The problem.** A run of CI failed three scripts, and earlier runs had failed [four more](stages-side-by-side.md#runs). All had been put down to load. For four of them that was wrong.
 
 **How to find one.** Run 12 to 18 copies of a script on one core, with `taskset`. That reorders events within seconds, and leaves the other cores alone.
 
@@ -10,6 +10,8 @@
 | `systemd_is_told` | **The product's:** [N4620](../../bugs/N4620-systemd-is-told-too-early.md) | Pausing the other members for 2 s | See there |
 | `deleted_text_stays_in_free_blocks` | A command returns once its home's owner has closed the store, which is before that process has ended | Reading the code | It syncs the file system, and unmounts lazily, as every script now does |
 | `used_id_blocks_move_posts` | Its set-up wanted exit 3 for posts to a closed group. If the news of the closure comes while they are on their way, the device gives up their other route. They are then rightly unknown | Over half of 42 runs, with 14 on one core | It requires that both wait because "the group is closed" |
+| `a_network_starts_from_its_directory_…` | Starvation. It founds the default 960 shards, so five members each create 960 logs at once. With eight such networks on one core, a member ran for 1 s and waited for 68, and the directory kept changing leaders | 36 of 36 runs, with 8 or 14 on one core | None. It has failed only beside eight builds |
+| `invite_serves_only_ipv4` | Not found | It passed 8 of 8, with its 53 nodes four times on one core | None |
 
 **Wrong guess.** A network that does not settle was taken for a fault of gathering leaders. That needs three swarms, and the script has one.
 
