@@ -39,6 +39,7 @@ mod vault;
 use std::cell::RefCell;
 
 use rand::SeedableRng;
+use rusqlite::config::DbConfig;
 use rusqlite::types::FromSql;
 use rusqlite::{Connection, ErrorCode, Params, TransactionBehavior, TransactionState};
 use serde::de::DeserializeOwned;
@@ -72,7 +73,8 @@ pub use settings::Setting;
 pub use stubs::{StubId, Stubs};
 pub use vault::Vault;
 
-const STATEMENTS_CACHED: usize = 96;
+/// More than one waking uses, so that none is compiled twice.
+const STATEMENTS_CACHED: usize = 256;
 
 /// The result of a call into this crate.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -128,6 +130,8 @@ impl Database {
     /// Takes a connection over. Next comes [`Database::migrate`], [`Transaction::create`] or [`Transaction::salvage`].
     pub fn new(connection: Connection, vault: Vault, random: &mut Random) -> Result<Self> {
         connection.set_prepared_statement_cache_capacity(STATEMENTS_CACHED);
+        // Otherwise a statement whose `LIMIT` is a parameter is compiled afresh at every use.
+        connection.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_QPSG, true)?;
         layout::prepare(&connection)?;
         vault.lend_to(&connection)?;
         // Otherwise deleted rows would linger in the file, where a repair or a thief would find them.

@@ -13,6 +13,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail};
+use futures_util::{StreamExt, future::ready, stream};
 use rand::{
     RngExt,
     seq::{IndexedRandom, IteratorRandom},
@@ -38,6 +39,7 @@ const THREADS_MAX: usize = 8;
 const LINKS_PER_DUTY: usize = 8;
 /// Fewer than a guard allows.
 const STREAMS_PER_LINK: usize = 64;
+const IN_A_ROW_MAX: usize = 16;
 const SILENCE_MAX: Duration = Duration::from_secs(15);
 const RETRY_SECONDS_MAX: f64 = 0.5;
 
@@ -59,6 +61,8 @@ struct Line {
     room: Semaphore,
     link: Mutex<Option<(Arc<GuardLink>, Listeners)>>,
 }
+
+type Way<'a> = (&'a Line, Path);
 
 /// `None` once the link has ended.
 type Listeners = Arc<Mutex<Option<HashMap<StreamId, mpsc::UnboundedSender<Down>>>>>;
@@ -101,7 +105,7 @@ impl Courier {
         let (began, mut attempts) = (Instant::now(), 0);
         loop {
             attempts += 1;
-            match self.attempt(request, key, attempts == 1).await {
+            match async { self.attempt(&self.way(request, attempts == 1)?, request, key).await }.await {
                 Ok(replies) => return Ok((replies, attempts)),
                 Err(error) if began.elapsed().as_secs_f64() > STALL_SECONDS => {
                     return Err(error.context("the network takes no more of what a run begins with"));
@@ -114,18 +118,35 @@ impl Courier {
         }
     }
 
+    /// Has `requests` carried out in their order, where one that comes too early is refused. They follow each other
+    /// closely on one way, which seldom reorders them. A large record would otherwise take hundreds of round trips.
+    pub async fn ask_in_order(&self, mut requests: &[Request], key: &SigningKey) -> Result<()> {
+        while let [first, rest @ ..] = requests {
+            self.ask(first, Some(key)).await?;
+            let way = self.way(first, true)?;
+            let attempts = Vec::from_iter(rest.iter().map(|request| self.attempt(&way, request, Some(key))));
+            let outcomes = stream::iter(attempts).buffered(IN_A_ROW_MAX);
+            requests = &rest[outcomes.take_while(|outcome| ready(outcome.is_ok())).count().await..];
+        }
+        Ok(())
+    }
+
+    fn way(&self, request: &Request, is_first: bool) -> Result<Way<'_>> {
+        let line = self.lines[usize::from(request.op.is_read())].choose(&mut rand::rng());
+        line.zip(self.path(request, is_first)).context("the map offers no path")
+    }
+
     async fn attempt(
         &self,
+        (line, path): &Way<'_>,
         request: &Request,
         key: Option<&SigningKey>,
-        is_first: bool,
     ) -> Result<Vec<Reply>> {
+        let _room = line.room.acquire().await?;
         let (stream, is_read) =
             (StreamId(self.streams_total.fetch_add(1, Relaxed) + 1), request.op.is_read());
-        let line = &self.lines[usize::from(is_read)][stream.0 as usize % LINKS_PER_DUTY];
-        let _room = line.room.acquire().await?;
-        let path = self.path(request, is_first).context("the map offers no path")?;
-        let (onion, mut reader) = swarmpost_onion::seal(request, key, &[path], false, &mut system_random())?;
+        let paths = std::slice::from_ref(path);
+        let (onion, mut reader) = swarmpost_onion::seal(request, key, paths, false, &mut system_random())?;
         let (link, listeners) = self.link(line, if is_read { Duty::Read } else { Duty::Send })?;
         let (listener, mut heard) = mpsc::unbounded_channel();
         lock(&listeners).as_mut().context("the link has ended")?.insert(stream, listener);

@@ -9,6 +9,7 @@ use swarmpost_client::{Client, DiskBudget, Draft, Home, Options, Receive, StoreM
 use swarmpost_envelope::{Identity, Packed};
 use swarmpost_history::record;
 use swarmpost_link::Dialer;
+use tokio::runtime::Handle;
 
 use super::{
     Site,
@@ -37,6 +38,7 @@ pub struct Setup {
     pub receive: Receive,
     /// How far its wall clock is off, in seconds.
     pub clock_skew: f64,
+    pub runtime: Handle,
 }
 
 impl Setup {
@@ -47,6 +49,7 @@ impl Setup {
             dialer: Dialer::default(),
             receive: Receive::Manual,
             clock_skew: 0.0,
+            runtime: Handle::current(),
         }
     }
 
@@ -62,6 +65,7 @@ impl Setup {
             map_memo: site.map_memo.clone(),
             wall_clock: Arc::new(move || WallTime(((wall_at_zero + clock.now()) * 1000.0) as u64)),
         };
+        let _runtime = self.runtime.enter();
         let client = match &self.storage {
             Storage::Memory(identity) => Client::in_memory(identity.clone(), &site.invite, options)?,
             Storage::Files(home) => Client::open(home, options)?,

@@ -253,8 +253,7 @@ async fn upload(
     base: u32,
     key: &SigningKey,
 ) -> Result<()> {
-    for put in held.upload(base, Shelves::default()) {
-        courier.ask(&Request { mailbox, op: Op::PutRecord(put.into()) }, Some(key)).await?;
-    }
-    Ok(())
+    let puts = held.upload(base, Shelves::default()).into_iter();
+    let requests = Vec::from_iter(puts.map(|put| Request { mailbox, op: Op::PutRecord(put.into()) }));
+    courier.ask_in_order(&requests, key).await
 }

@@ -7,12 +7,13 @@ mod device;
 mod echoes;
 mod groups;
 mod staff;
+mod threads;
 mod witness;
 mod worker;
 
 use std::{
     cell::RefCell,
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     io::{self, Read},
     net::{IpAddr, Ipv4Addr},
     rc::Rc,
@@ -38,6 +39,7 @@ use crate::{
 pub use courier::{Courier, Depot};
 use groups::Groups;
 use staff::Staff;
+use threads::Threads;
 use witness::Witness;
 use worker::Worker;
 
@@ -65,6 +67,7 @@ struct Site {
     groups: Groups,
     staff: Option<Staff>,
     correspondence: Correspondence,
+    threads: Threads,
     feed: Feed,
     invite: Invite,
     /// The map that every client has cached at the start.
@@ -108,6 +111,7 @@ pub async fn main() -> Result<()> {
     let read = share.workers.iter().flat_map(|&worker| &people.workers[worker].groups);
     let groups = Groups::fetch(&depot, people, read.chain(&own_groups).copied().collect()).await?;
     let staff = Staff::enrol(&depot, people, &share.workers).await?;
+    let threads = Threads::new(people, &share.workers, share.cores.clone())?;
     let site = Rc::new(Site {
         context,
         process: share.process,
@@ -115,6 +119,7 @@ pub async fn main() -> Result<()> {
         groups,
         staff,
         correspondence,
+        threads,
         feed,
         invite,
         map: map.into(),
@@ -150,8 +155,7 @@ pub async fn main() -> Result<()> {
 
     let zero = context.measure_from(feed.pass(Stage::Loaded).await?);
     spawn_local(tell_guards(feed.clone(), workers.iter().map(Worker::witness).collect()));
-    let turn_wait =
-        tokio::spawn(crowding::worst_turn_wait(context.clock, zero, zero + context.plan.duration));
+    let turn_waits = site.threads.turn_waits(context.clock, zero, zero + context.plan.duration);
     let (caught_up, flushed) = (Countdown::new(workers.len()), Countdown::new(workers.len()));
     let lives =
         workers.into_iter().map(|worker| spawn_local(worker.live(zero, caught_up.clone(), flushed.clone())));
@@ -175,10 +179,7 @@ pub async fn main() -> Result<()> {
     afresh.buffer_unordered(DRAINS_AT_ONCE).try_collect::<()>().await?;
     let (p50, p99, max) =
         Spread::of(site.lateness.take()).map_or((0.0, 0.0, 0.0), |late| (late.p50, late.p99, late.max));
-    let classes = BTreeSet::from_iter(share.workers.iter().map(|&worker| &population.class(worker).name));
-    let turn_wait = turn_wait.await?;
-    let turn_waits = classes.into_iter().map(|class| (class.clone(), turn_wait)).collect();
-    feed.record(&Record::Lateness(Lateness { p50, p99, max, turn_waits }));
+    feed.record(&Record::Lateness(Lateness { p50, p99, max, turn_waits: turn_waits.await? }));
     feed.pass(Stage::Finished).await.map(drop)
 }
 

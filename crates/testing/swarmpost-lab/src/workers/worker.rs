@@ -101,6 +101,7 @@ impl Worker {
                 Receive::None => swarmpost_client::Receive::Manual,
             },
             clock_skew: class.clock_skew.draw(random),
+            runtime: site.threads.of(class).clone(),
         };
         let device = Device::open(site.clone(), name, &setup, false)?;
         device.add_contacts(index)?;
