@@ -175,6 +175,12 @@ fn activities(history: &History) -> HashMap<Name, Activity<'_>> {
             all.entry(delivery.client)
                 .and_modify(|activity| activity.delivered.extend([((name, delivery.id), delivery.end)]));
         }
+        for arrival in &mailbox.arrivals {
+            all.entry(arrival.client).and_modify(|activity| {
+                let end = activity.delivered.entry((name, arrival.id)).or_insert(arrival.end);
+                *end = end.min(arrival.end);
+            });
+        }
     }
     all
 }

@@ -82,6 +82,7 @@ pub struct Mailbox {
     pub failures: Vec<(f64, Name)>,
     pub showings: Vec<Showing>,
     pub sketches: Vec<Showing>,
+    pub arrivals: Vec<Showing>,
     pub deliveries: Vec<Delivery>,
     pub unreachable: Vec<(f64, f64)>,
     pub moving: Vec<(f64, f64)>,
@@ -171,6 +172,10 @@ impl History {
             Record::Legible(record::Show { client, mailbox, id, end }) => {
                 let [client, id] = [client, id].map(|text| self.names.number(&text));
                 self.mailbox(&mailbox).sketches.push(Showing { client, id, end });
+            }
+            Record::Arrive(record::Show { client, mailbox, id, end }) => {
+                let [client, id] = [client, id].map(|text| self.names.number(&text));
+                self.mailbox(&mailbox).arrivals.push(Showing { client, id, end });
             }
             Record::Deliver(record::Deliver { client, mailbox, id, digest, end }) => {
                 let [client, id] = [client, id].map(|text| self.names.number(&text));

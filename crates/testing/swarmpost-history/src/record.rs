@@ -14,6 +14,8 @@ pub enum Record {
     Show(Show),
     /// The same for a picture at 640 pixels.
     Legible(Show),
+    /// All of a message has reached a mime, which stores nothing. That stands for its delivery in the waits alone.
+    Arrive(Show),
     Deliver(Deliver),
     Online(Online),
     Path(Path),

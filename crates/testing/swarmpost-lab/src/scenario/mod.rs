@@ -153,6 +153,9 @@ pub struct Class {
     pub syncs: bool,
     /// The class of whole workers for which its thin ones stand in.
     pub thin_of: Option<String>,
+    /// Whether its reads in the measured time are only mimed.
+    #[serde(default)]
+    pub mimes: bool,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize)]

@@ -3,7 +3,9 @@
 use anyhow::{Context, Result, ensure};
 use swarmpost_base::limits::SWARM_MEMBERS_MIN;
 
-use super::{Body, Class, Count, Fault, FaultAction, LinkSpec, Role, Scenario, Span, Target, WeightedSize};
+use super::{
+    Body, Class, Count, Fault, FaultAction, LinkSpec, Receive, Role, Scenario, Span, Target, WeightedSize,
+};
 
 const NODES_MAX: usize = 20_000;
 const SITES_MAX: usize = 100;
@@ -75,6 +77,13 @@ impl Scenario {
             "a group with a `role` needs exactly one \"all-staff\", whose `members` are all {workers} workers"
         );
         for class in &self.workers {
+            let wakes_once = class.wake_at.is_some() && class.online.is_none() && class.crash_every.is_none();
+            ensure!(
+                !class.mimes
+                    || class.thin_of.is_some() && wakes_once && matches!(class.receive, Receive::Poll(_)),
+                "{:?} has `mimes`, which is only for thin workers who wake once and then poll",
+                class.name
+            );
             let Some(name) = &class.thin_of else { continue };
             ensure!(
                 has_staff,

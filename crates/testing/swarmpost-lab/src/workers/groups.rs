@@ -85,14 +85,23 @@ fn next(group: &Group, founder: &Identity, wishes: Vec<Wish>) -> Result<(Group, 
 
 /// The record of `mailbox` with these shelves, and what its swarm says of it.
 pub async fn download(courier: &Courier, mailbox: MailboxId, shelves: Shelves) -> Result<Fetched> {
-    let op = Op::GetRecord(Known { shelves, ..Known::default() });
+    download_onto(courier, mailbox, Held::default(), shelves).await
+}
+
+async fn download_onto(
+    courier: &Courier,
+    mailbox: MailboxId,
+    held: Held,
+    shelves: Shelves,
+) -> Result<Fetched> {
+    let op = Op::GetRecord(Known { shelves, id: held.id() });
     let (mut record, mut slots, mut keeping) = (None, Vec::new(), None);
     for reply in courier.ask(&Request { mailbox, op }, None).await?.0 {
         let Reply::Record(page) = reply else { bail!("a record came with {reply:?}") };
         (keeping, record) = (page.keeping(), record.or(page.record));
         slots.extend(page.slots);
     }
-    Ok((Held::default().followed_by(record.context("a swarm has lost a record")?, slots), keeping))
+    Ok((held.followed_by(record.context("a swarm has lost a record")?, slots), keeping))
 }
 
 impl Groups {
@@ -150,6 +159,33 @@ impl Groups {
             all.await
         };
         stream::iter(groups).map(change).buffer_unordered(AT_ONCE).try_collect().await
+    }
+
+    /// The read keys of those of `groups` that have put somebody out, once every process has made its changes.
+    pub async fn next_keys(
+        &self,
+        depot: &Depot,
+        people: &Population,
+        groups: BTreeSet<usize>,
+    ) -> Result<BTreeMap<usize, SigningKey>> {
+        let fetch = |number: usize| {
+            let (founder, Group { mailbox, held, .. }) = (people.founder(number), self.get(number).clone());
+            depot.run(move |courier| async move {
+                let (held, _) = download_onto(&courier, mailbox, held, Shelves::ALL).await?;
+                Ok((number, Group::open(mailbox, held, &founder, MembershipId::FIRST.leaf)?.read_key()))
+            })
+        };
+        let changed = groups.into_iter().filter(|&number| people.groups[number].spec.left() > 0);
+        stream::iter(changed).map(fetch).buffer_unordered(AT_ONCE).try_collect().await
+    }
+
+    /// A member's list, as their client knows it.
+    pub fn known_list(&self, member: &Identity, groups: &[usize]) -> (MailboxId, Known) {
+        let (list, records) = self.list(member, groups);
+        (
+            list.mailbox(),
+            Known { id: records.last().map(Held::id).unwrap_or_default(), shelves: Shelves::ALL },
+        )
     }
 
     pub fn get(&self, group: usize) -> &Group {

@@ -6,6 +6,7 @@ mod crowding;
 mod device;
 mod echoes;
 mod groups;
+mod mime;
 mod staff;
 mod threads;
 mod witness;
@@ -24,7 +25,7 @@ use std::{
 use anyhow::{Context as _, Result};
 use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use serde::{Deserialize, Serialize};
-use swarmpost_base::{NodeId, codec};
+use swarmpost_base::{NodeId, SigningKey, codec};
 use swarmpost_history::{Record, Spread, record::Lateness};
 use swarmpost_map::{Invite, WorkerMap};
 use tokio::{task::spawn_local, time::sleep};
@@ -65,6 +66,8 @@ struct Site {
     process: usize,
     corpus: Arc<Corpus>,
     groups: Groups,
+    /// For mimes: the read keys of groups that have since put somebody out.
+    next_keys: RefCell<BTreeMap<usize, SigningKey>>,
     staff: Option<Staff>,
     correspondence: Correspondence,
     threads: Threads,
@@ -117,6 +120,7 @@ pub async fn main() -> Result<()> {
         process: share.process,
         corpus: corpus.into(),
         groups,
+        next_keys: RefCell::default(),
         staff,
         correspondence,
         threads,
@@ -143,6 +147,13 @@ pub async fn main() -> Result<()> {
     // What the lab's own restarts did to the map is no part of any scenario.
     feed.pass(Stage::Settled).await?;
     site.map.replace(first_map(&site.invite).await?);
+    let mimes = Vec::from_iter(share.workers.iter().filter(|&&worker| population.class(worker).mimes));
+    if !mimes.is_empty() {
+        let map = site.map.borrow().map().context("a relay gave an empty map")?.clone();
+        let read = mimes.into_iter().flat_map(|&worker| &population.workers[worker].groups).copied();
+        let depot = Depot::open(map, site.invite.pass)?;
+        site.next_keys.replace(site.groups.next_keys(&depot, population, read.collect()).await?);
+    }
     let mut open =
         |&worker: &usize| Worker::open(site.clone(), worker, sends.remove(&worker).unwrap_or_default());
     let mut workers = Vec::new();

@@ -14,7 +14,7 @@ use swarmpost_staff::{Details, Entry, Holder, Registry, TeamMark, Teams};
 use swarmpost_wire::held::Held;
 use swarmpost_wire::lock::{Lock, Ruling};
 use swarmpost_wire::mail::{Op, Request};
-use swarmpost_wire::record::Shelves;
+use swarmpost_wire::record::{Known, Shelves};
 
 use super::courier::Depot;
 use super::groups::{AT_ONCE, Fetched, Groups, download};
@@ -72,6 +72,11 @@ impl Staff {
 
     pub fn book(&self) -> &Held {
         &self.book.0
+    }
+
+    /// The book, as every client knows it at the start.
+    pub fn known_book(&self) -> (MailboxId, Known) {
+        (self.mailbox, Known { id: self.book.0.id(), shelves: Shelves::ALL })
     }
 
     /// Gives a worker's client its lock, the book and its groups.

@@ -7,11 +7,16 @@ use swarmpost_client::{Home, Row, requests};
 use swarmpost_history::{Record, record};
 use swarmpost_link::Dialer;
 use swarmpost_radio::Link;
-use tokio::time::timeout;
+use tokio::{
+    sync::watch,
+    task::{JoinHandle, spawn_local},
+    time::timeout,
+};
 
 use super::{
     Countdown, Site,
     device::{Device, Setup, Storage},
+    mime::Mime,
     witness::{Pending, STALL_SECONDS, Witness, hex},
 };
 use crate::{
@@ -31,11 +36,19 @@ pub struct Worker {
     setup: Setup,
     device: Device,
     link: Link,
+    miming: Miming,
     sends: Vec<PlannedSend>,
     /// By time in microseconds, and then in the order planned.
     agenda: BTreeMap<(u64, usize), Step>,
     steps_total: usize,
     spell: Option<Spell>,
+}
+
+/// Whether a [`Mime`] makes the worker's reads. Its client then connects only once it has something to send.
+enum Miming {
+    No,
+    Asleep(Box<Mime>),
+    Awake(JoinHandle<()>, watch::Receiver<bool>),
 }
 
 enum Step {
@@ -82,7 +95,7 @@ impl Worker {
         if !class.udp {
             site.feed.note(format!("{} uses TCP, which is modelled", class.name));
         }
-        let setup = Setup {
+        let mut setup = Setup {
             storage: match class.crash_every {
                 Some(_) => Storage::Files(Home::create(
                     site.context.brief.out.join("workers").join(&name),
@@ -103,13 +116,22 @@ impl Worker {
             clock_skew: class.clock_skew.draw(random),
             runtime: site.threads.of(class).clone(),
         };
+        let mimed =
+            class.mimes.then(|| std::mem::replace(&mut setup.receive, swarmpost_client::Receive::Manual));
         let device = Device::open(site.clone(), name, &setup, false)?;
         device.add_contacts(index)?;
         match &site.staff {
             Some(staff) => staff.hand_over(&device.client, &plan.population, index, &site.groups)?,
             None => site.groups.hand_over(&device.client, &plan.population.workers[index].groups, &[])?,
         }
+        let miming = match mimed {
+            Some(swarmpost_client::Receive::Poll(gap)) => Miming::Asleep(
+                Mime::new(site.clone(), index, &device.client, setup.dialer.clone(), gap)?.into(),
+            ),
+            _ => Miming::No,
+        };
         Ok(Self {
+            miming,
             index,
             site,
             setup,
@@ -146,6 +168,7 @@ impl Worker {
         if self.spell.is_none() {
             self.come_online();
         }
+        self.end_miming().await;
         self.catch_up().await?;
         caught_up.arrive_and_wait().await;
 
@@ -168,6 +191,7 @@ impl Worker {
     }
 
     pub async fn drain(self) -> Result<()> {
+        self.device.client.set_online(true);
         self.device.drain().await;
         if !super::staff::has_changes(&self.device.client, &self.site.context.plan.population, self.index)? {
             self.site.feed.problem(format!("{}'s book lacks a change", self.device.witness.name()));
@@ -223,7 +247,12 @@ impl Worker {
                 self.device = self.device.crash(&self.setup, online).await?;
                 self.link.set_plugged(online);
             }
-            Step::Send(send) => self.device.send(&send, online.then_some(due))?,
+            Step::Send(send) => {
+                self.device.send(&send, online.then_some(due))?;
+                if matches!(self.miming, Miming::Awake(..)) {
+                    self.device.client.set_online(true);
+                }
+            }
             Step::Resend(row, first) => {
                 let line = record::Send {
                     due,
@@ -258,12 +287,26 @@ impl Worker {
         self.spell = Some(Spell { start, bytes_before, packets_before, is_settling: false, settled: None });
         self.device.witness.came_online(start);
         self.link.set_plugged(true);
+        if let Miming::Asleep(mime) = std::mem::replace(&mut self.miming, Miming::No) {
+            let idleness = mime.idleness();
+            self.miming = Miming::Awake(spawn_local(mime.run()), idleness);
+            return self.device.client.set_online(self.device.witness.unacknowledged() > 0);
+        }
         self.device.client.set_online(true);
         if self.site.context.plan.population.class(self.index).syncs
             && let Err(error) = self.device.client.call(requests::Fetch { ticket: None })
         {
             self.site.feed.problem(format!("{} cannot sync: {error}", self.device.witness.name()));
         }
+    }
+
+    async fn end_miming(&mut self) {
+        let Miming::Awake(task, idleness) = &mut self.miming else { return };
+        let idle = timeout(Duration::from_secs_f64(STALL_SECONDS), idleness.wait_for(|is_idle| *is_idle));
+        if !idle.await.is_ok_and(|idle| idle.is_ok()) {
+            self.site.feed.problem(format!("{}'s mime is stuck", self.device.witness.name()));
+        }
+        task.abort();
     }
 
     fn end_spell(&mut self) {
@@ -286,6 +329,7 @@ impl Worker {
     fn has_read_all(&self) -> bool {
         let population = &self.site.context.plan.population;
         population.class(self.index).receive == Receive::None
+            || population.class(self.index).mimes
             || self.device.witness.mailboxes_ended() > population.workers[self.index].groups.len()
     }
 
