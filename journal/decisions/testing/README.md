@@ -13,4 +13,5 @@
 - [The whole fleet, a second time](whole-fleet.md)
 - [A lab that shows a storm, and where its time goes](storm.md)
 - [Staff in the lab, and whether their swarms are hot](staff-in-the-lab.md)
+- [Mimes: a crowd that the lab can afford](mimes.md)
 - [Running on full disks](full-disks.md)

@@ -186,6 +186,39 @@ fn thin_and_whole_staff_fetch_the_changes_to_their_book_and_their_groups() {
 }
 
 #[test]
+fn mimes_fetch_what_whole_staff_do_and_their_clients_still_send() {
+    let (_turn, out) = (take_turn(), tempfile::tempdir().unwrap());
+    let (file, run) = (out.path().join("scenario.toml"), out.path().join("run"));
+    let class = "count = 20, wake_at = '1s', receive = 'poll:300s', syncs = true, backlog = 2";
+    let scenario = format!(
+        "name = 'a'\nduration = '4s'\nfleet = {{ nodes = 10 }}
+        traffic = {{ sizes = [{{ bytes = '100..200', weight = 1 }}, {{ bytes = '40000..50000', weight = 1 }}] }}
+        workers = [
+            {{ name = 'mimes', {class}, thin_of = 'whole', mimes = true, sends_per_second = 2 }},
+            {{ name = 'whole', {class} }},
+        ]
+        groups = [
+            {{ role = 'all-staff', members = 40, others = 400, backlog = 60, bytes = '1000..2000', left = 3 }},
+            {{ role = 'team', count = 4, members = 40, backlog = 1, joined = 1 }},
+        ]"
+    );
+    fs::write(&file, scenario).unwrap();
+    assert_passed(&lab().arg("run").arg(&file).arg("--out").arg(&run).output().unwrap());
+    let history = fs::read_to_string(run.join("history.jsonl")).unwrap();
+    let lines = Vec::from_iter(history.lines().map(|line| serde_json::from_str::<Value>(line).unwrap()));
+    let of = |op: &'static str| lines.iter().filter(move |line| line["op"] == op);
+    let names = |line: &Value, keys: [&str; 2]| keys.map(|key| line[key].to_string());
+    let mimes = Vec::from_iter(of("worker").filter(|it| it["class"] == "mimes").map(|it| &it["client"]));
+    let waiting = HashSet::<_>::from_iter(of("send").filter(|it| it["backlog"] == true).map(|it| &it["id"]));
+    let is_owed = |line: &&Value| mimes.contains(&&line["client"]) && waiting.contains(&line["id"]);
+    let [arrived, delivered] = ["arrive", "deliver"]
+        .map(|op| HashSet::<_>::from_iter(of(op).filter(is_owed).map(|line| names(line, ["client", "id"]))));
+    assert_eq!(delivered.len(), 20 * (2 + 60 + 4));
+    assert_eq!(arrived, delivered);
+    assert!(report(&run)["classes"]["mimes"]["waits"]["send_wait"]["count"].as_u64() > Some(0));
+}
+
+#[test]
 fn a_run_on_many_machines_outlives_one_that_restarts_and_one_that_is_lost() {
     let (_turn, folder) = (take_turn(), tempfile::tempdir().unwrap());
     let [a, b] = rand::random::<[u8; 2]>();
