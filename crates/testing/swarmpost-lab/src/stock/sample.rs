@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context as _, Result, ensure};
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use rand::RngExt;
 use swarmpost_base::{MailboxId, SigningKey};
 use swarmpost_wire::mail::{Cursor, Fetch, Item, ItemKind, Op, PartRange, Reply, Request};
@@ -39,9 +39,8 @@ pub async fn read(context: &Context, stock: Arc<Stock>, elapsed: Duration) -> Re
             }
             let reads =
                 chosen.iter().map(|(it, cursor)| check(&courier, it.mailbox, it.owner, *cursor, it.items()));
-            let reads = stream::iter(Vec::from_iter(reads))
-                .buffer_unordered(AT_ONCE.div_ceil(stock.shards().count()));
-            reads.try_collect::<()>().await?;
+            // The courier's links limit how many go at once.
+            try_join_all(Vec::from_iter(reads)).await?;
             Ok(chosen.len())
         })
     };
