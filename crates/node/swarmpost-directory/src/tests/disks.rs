@@ -43,6 +43,16 @@ fn burn(bench: &mut Bench) -> (u64, usize) {
     let mut copied = 0;
     for _ in 0..12 {
         bench.run(6);
+        // A new member is one of the shard's holders from the moment that it begins to copy.
+        for _ in 0..3 {
+            for (plan, config) in bench.state.network.roster.shards.iter().zip(&mut bench.configs) {
+                let new =
+                    Vec::from_iter(plan.target.iter().copied().filter(|it| !config.voters.contains(it)));
+                config.config_index += u64::from(config.learners != new);
+                config.learners = new;
+            }
+            bench.run(6);
+        }
         // At the worst, every copy has been made before any old one is deleted.
         let mut coming = BTreeMap::<_, u64>::new();
         for (plan, config) in bench.state.network.roster.shards.iter().zip(&bench.configs) {
@@ -56,6 +66,7 @@ fn burn(bench: &mut Bench) -> (u64, usize) {
             }
         }
         bench.finish_moves();
+        bench.configs.iter_mut().for_each(|config| config.learners.clear());
     }
     let left =
         |config: &ShardReport| config.voters.iter().filter(|node| !bench.silent.contains(node)).count();
@@ -73,7 +84,9 @@ fn a_burnt_site_is_repaired_within_the_advised_disks() {
 
 #[test]
 fn on_disks_that_are_too_small_a_repair_waits_and_fills_none() {
-    assert!(burn(&mut fleet(3, 36)).0 > 0);
+    for (sites, disk_gb) in [(3, 31), (3, 36), (4, 31), (5, 31), (5, 33)] {
+        assert!(burn(&mut fleet(sites, disk_gb)).0 > 0);
+    }
 }
 
 #[test]
