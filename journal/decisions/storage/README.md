@@ -8,6 +8,7 @@
 - [The Raft library, and how much of it is used](raft-library.md)
 - [The store](store.md)
 - [Mail comes first on a shared disk](shared-disks.md)
+- [Reads while a member is being filled](reads-during-refills.md)
 - [The index: sorted batches, and no trust](index.md)
 - [Counting members whose disks may be old](suspects.md)
 - [Whose disk it is, and which process speaks](fencing.md)

@@ -37,7 +37,7 @@ Six machines had one core and 4 GB each, and one with four cores ran the rest. I
 
 No promise was broken. All 72 copies were whole and right to the byte, the refilled ones included, and 9,927 messages were read through onions. Depth costs the waits nothing that this run can show, since lost hops and the files' own bytes make the tails.
 
-**The refill costs readers a retry.** For as long as a member is being filled, the reads that are aimed at it are refused, and go to another member. That was 107 of the 174 failed fetches. On a cheap disk it lasts for most of an hour.
+**The refill cost readers a retry.** For as long as a member was being filled, the reads that were aimed at it were refused, and went to another member. That was 107 of the 174 failed fetches. [Workers no longer aim at it](../storage/reads-during-refills.md).
 
 **A wrong guess.** The sample was first read in batches, each of which waited for its slowest read. With 2% of hops lost, nearly every batch met the lab's timeout of 15 s, and the sample took 12 minutes.
 

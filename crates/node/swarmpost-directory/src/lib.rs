@@ -16,6 +16,7 @@ mod fleet;
 mod founding;
 mod hindrances;
 mod leaders;
+mod listing;
 mod lookout;
 mod losses;
 mod moves;

@@ -19,6 +19,7 @@ use crate::{fleet::Fleet, state::State, steward::Steward, survey};
 
 mod departures;
 mod disks;
+mod listing;
 mod losses;
 mod outlook;
 mod sites;
@@ -39,6 +40,8 @@ struct Bench {
     handing_over: Option<NodeId>,
     /// Each shard's true configuration.
     configs: Vec<ShardReport>,
+    /// The size of each copy that is not current.
+    catching_up: BTreeMap<(NodeId, ShardId), u64>,
     free_bytes: u64,
     /// If this is set, the nodes of a host share one disk of this size.
     host_disk_bytes: Option<u64>,
@@ -74,6 +77,7 @@ impl Bench {
             unreached,
             handing_over,
             configs,
+            catching_up: BTreeMap::new(),
             free_bytes: 1 << 40,
             host_disk_bytes: None,
         };
@@ -110,7 +114,10 @@ impl Bench {
         let copy = |config: &ShardReport| {
             let live: Vec<_> = config.voters.iter().filter(|voter| !self.silent.contains(voter)).collect();
             let leads = live.len() > config.voters.len() / 2 && *live[0] == node;
-            ShardReport { leads_in_term: leads.then_some(1), ..config.clone() }
+            match self.catching_up.get(&(node, config.shard)) {
+                Some(&bytes) => ShardReport { health: CopyHealth::CatchingUp, bytes, ..config.clone() },
+                None => ShardReport { leads_in_term: leads.then_some(1), ..config.clone() },
+            }
         };
         let report = NodeReport {
             machine: Machine { device: self.host_disk_bytes.map(|_| 1), ..Machine::default() },

@@ -12,6 +12,7 @@ mod outbox;
 mod photos;
 mod quiet_swarm;
 mod reaching;
+mod refills;
 mod rough_links;
 mod site_fire;
 mod spread;
