@@ -1,7 +1,7 @@
 """Runs scenarios/shared-disk.toml, and prints the waits of calm sends and of sends during refills, and the rates of refills and scrubs.
 
 Usage: shared-disk.py LAB SCENARIO FOLDER [--fast] [--backlog N]. With --fast it refills one member of one swarm, on the machine's own disk.
-Each run draws a new seed, unless SEED is set.
+Each run draws a new seed, unless SEED is set. With shared-disk-trace.patch and DISK_LOG set, it also says where the disks' time went.
 """
 
 import json
@@ -14,6 +14,7 @@ import sys
 import threading
 import time
 import urllib.request
+from collections import Counter
 from pathlib import Path
 
 LAB, SCENARIO, ROOT = map(Path, sys.argv[1:4])
@@ -63,7 +64,24 @@ def measure_scrubs():
     scrubs.extend(sorted((new - old) / (end - start) / 1e3 for (start, old), (end, new) in zip(before, after)))
 
 
-scrubs, sizes, filling, refills, marks, steady = [], {}, {}, [], {}, []
+def print_use(title, spans):
+    """Each kind of operation's share of the time, and its count a second, on the disk of each span's node."""
+    host_of = lambda name: (int(name[1:]) - 6) % 10  # Five directory nodes come first, and the rest go to the hosts in turn.
+    times, counts, length = Counter(), Counter(), sum(end - start for _, start, end in spans)
+    for line in open(os.environ["DISK_LOG"]):
+        at, price, _, kind, path = line.strip().split(maxsplit=4)
+        owner, name = re.search(r"/nodes/(n\d+)", path)[1], path.rsplit("/", 1)[1]
+        name = "index" if "/index" in path else "folder" if name.isdigit() else name.rsplit(".", 1)[-1]
+        for node, start, end in spans:
+            if start <= float(at) < end and host_of(owner) == host_of(node.name) and int(owner[1:]) > 5:
+                key = f"{'own ' if owner == node.name and title != 'calm' else ''}{kind} {name}"
+                times[key] += float(price) / length
+                counts[key] += 1 / length
+    rows = [f"{key} {share:.0%} {counts[key]:.0f}/s" for key, share in times.most_common() if share >= 0.01]
+    print(f"{title}: busy {times.total():.0%};", ", ".join(rows))
+
+
+scrubs, sizes, filling, refills, marks, steady, spans = [], {}, {}, [], {}, [], []
 if "--fast" not in sys.argv:
     threading.Thread(target=measure_scrubs, daemon=True).start()
 while (now := time.time()) < ended:
@@ -73,6 +91,7 @@ while (now := time.time()) < ended:
             filling[node] = (now, sizes[node])
         elif node in filling and size >= 0.97 * filling[node][1]:  # A copy has fewer records of state.
             refills.append((filling.pop(node)[0], now, size))
+            spans.append((node, *refills[-1][:2]))
         if size < sizes.get(node, 0):  # The wipe is still deleting.
             marks.pop(node, None)
         elif node in filling and size >= 0.2 * filling[node][1]:
@@ -100,5 +119,8 @@ print("refills, MB at MB/s:", *(f"{size / 1e6:.0f}@{size / 1e6 / (end - start):.
 print("after their first fifth, MB/s:", *(f"{rate / 1e6:.1f}" for rate in steady))
 if scrubs:
     print(f"scrubs, kB/s: least {scrubs[0]:.0f}, median {scrubs[len(scrubs) // 2]:.0f}")
+if "DISK_LOG" in os.environ:
+    print_use("calm", [(node, began + 5, first - 1) for node, _, _ in spans])
+    print_use("refill", spans)
 shutil.rmtree(ROOT)
 sys.exit(lab.returncode)

@@ -45,18 +45,23 @@ pub async fn main(Arguments { retention, rounds, bytes, rate, setup }: Arguments
     let (member, mut due) = (trial.members()[0], Instant::now());
     for round in 1..=rounds {
         let (before, mut least, mut most) = (trial.messages(), u64::MAX, 0);
+        // Memory rises until each batch of the index is written, so one sample says little.
+        let (mut least_memory, mut most_memory) = (u64::MAX, 0);
         for _ in 0..SAMPLES_PER_RETENTION {
             due += retention / SAMPLES_PER_RETENTION;
             sleep_until(due).await;
             let disk = disk_bytes(trial.rig.network.node(member))?;
             (least, most) = (least.min(disk), most.max(disk));
+            let memory = process::memory_bytes(trial.rig.process(member)?);
+            (least_memory, most_memory) = (least_memory.min(memory), most_memory.max(memory));
         }
         println!(
-            "retention {round}: arrived_mb={:.0} least_disk_mb={:.0} most_disk_mb={:.0} memory_mb={:.0}",
+            "retention {round}: arrived_mb={:.0} least_disk_mb={:.0} most_disk_mb={:.0} least_memory_mb={:.0} most_memory_mb={:.0}",
             megabytes((trial.messages() - before) * trial.sealed_bytes()),
             megabytes(least),
             megabytes(most),
-            megabytes(process::memory_bytes(trial.rig.process(member)?))
+            megabytes(least_memory),
+            megabytes(most_memory)
         );
     }
     trial.finish(load, "send").await?;
