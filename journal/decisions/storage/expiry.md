@@ -64,6 +64,25 @@ The aim was disk and memory flat within 10% over 28 days, sped up. `swarmpost-la
 | most disk in each retention, MB | 306 to 324 | 181 to 210 |
 | memory at each one's end, MB | 64 to 94 | 66 to 94 |
 
-The disk is flat. Memory is **not within 10%**: it climbs for several retentions and falls back, probably with the index's batches and merges. Both runs peaked at 94 MB, but its troughs rose, from 64 to 71 and from 59 to 76, so a slow leak is not ruled out.
+The disk is flat. Memory is **not within 10%**: it climbs for several retentions and falls back, probably with the index's batches and merges. Both runs peaked at 94 MB, but its troughs rose, from 64 to 71 and from 59 to 76, so a slow leak was not ruled out until [the longer run](#what-grows).
 In the second run the machine stalled for two retentions, which the table leaves out. Memory was then 123 MB, sends were refused, and so the run ended without its audit.
 Steady expiry at 27 GB has not been run. The same mailboxes were used throughout, so the 90 bytes that [each new mailbox keeps for good](../../bugs/K32-one-device-passes-for-many.md) did not show. For 60,000 workers those are 18 kB a member.
+
+### What grows
+Nothing grows for good. One sample in each retention had met a saw-tooth at different places, so the command now prints the least and the most of twenty. This is one run of 36 retentions of 30 s, at 1,500 sends a second of 600 bytes, on a very busy machine.
+
+| one member's memory, MB | retention 1 | 4 | 8 | 11 to 23 | 24 to 36 |
+|---|---|---|---|---|---|
+| least | 38 | 51 | 65 | 73 to 75 | 73 to 75 |
+| most | 73 | 86 | 98 | 98 to 108 | 100 to 108 |
+
+From the eleventh retention on, the troughs are flat within 3%. The peaks stay within 5% of their middle, and vary with where the samples fall.
+Heaptrack then followed one member through 14 retentions at 1,000 a second, with the system's allocator. Its heap peaked at 64 MB.
+
+| at the peak | MB | |
+|---|---|---|
+| heads and slots that await the index's next batch, and the batch's copy of them | 42 | the saw-tooth. Each batch frees them, and heads are bounded at 24 MiB |
+| blocks of the index | 15 | the rising troughs. Its cache is bounded at 16 MiB, and fills over about ten retentions here |
+| the replay record | 0.4 | |
+
+A retention here has a fortieth of a full member's messages, so a real member's cache should be full in its first days. The saw-tooth is kept, since smaller batches [cost a catch-up more reads](cold-disks.md).

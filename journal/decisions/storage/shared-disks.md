@@ -157,6 +157,44 @@ in case senders that rest less took each other for a slow disk. Mail's waits sho
 
 So mail's p90 pays 15 to 20 ms while ten members of one disk send at once. All of these figures are the model's; no real processes ran.
 
+## Refills on quiet cores, with every operation counted
+`shared-disk.py` ran seeds 4711 to 4713 on a quiet machine, in release builds. The variants ran side by side, on eight cores each, and not in turn. The code is `a1a3f176` with [the new listing](reads-during-refills.md),
+`shared-disk-stamp.patch` and then `shared-disk-refills.patch`. A quiet swarm still had one leader then. Every check passed in all nine runs.
+
+| | as it was | leaders spread for a refill | that, and a step of 100 ms |
+|---|---|---|---|
+| calm p99, s | 0.55, 0.48, 0.54 | 0.55, 0.49, 0.53 | 0.60, 0.40, 0.61 |
+| p99 during refills, s | 0.41, 0.42, 0.48 | 0.44, 0.50, 0.54 | 0.44, 0.73, 0.77 |
+| twelve refills: median; range, MB/s | 3.1; 1.6 to 4.5 | 3.5; 2.7 to 5.1 | 4.3; 2.6 to 5.2 |
+| scrub: median member; slowest, kB/s | 201 to 216; 145 | 203 to 228; 159 | 204 to 224; 144 |
+| the receiver's disk is busy | 85 to 89% | 87 to 90% | 88 to 95% |
+
+| share of the receiver's disk, with leaders spread | calm | refill |
+|---|---|---|
+| the copy's fsyncs, about 15 a second | | 36 to 38% |
+| mail's fsyncs, 30 a second | 19 to 21% | 21 to 22% |
+| scrubs, and reads for other copies | 16 to 19% | 12 to 13% |
+| the survey's reads of each `base`, 20 a second | 7% | 6% |
+| `pulse` | 5% | 4% |
+
+- **The disk is full, so no pace reaches 6 MB/s.** A frame of 256 KiB costs 28 ms with its fsync, so 6 MB/s needs 64% of the disk. The other rows take 44%. Steps of 100 ms gained 0.8 MB/s, but one run's p99 was 1.8 times calm, so 50 ms stays.
+- **One leader made the slowest refills.** On a loaded machine a trace showed one sender reading every frame, in three reads that each waited in its own disk's queue, while the receiver's disk was idle for 27% of the time. Leaders are now always spread.
+- **The calm p99 of 0.53 s was real,** and not a wait for a core, as was guessed above. All three columns had one leader while calm. It was 0.28 to 0.35 s before quiet swarms and the scrub's smaller step. Which of the two did it is not known, and it has not been measured since leaders were spread again.
+- **Reading a base only when its stamp changes** took the model's slowest scrub from 255 to 300 kB/s. It did nothing in the lab, whose wrappers of the disk do not pass `change_stamp` on. A kernel caches those reads anyway, so it was left as a patch.
+  For the same reason, no run of the lab has used stamps to notice an overwritten segment.
+- **0.6.0 again gave no figures.** With the lab's key (`0e581ed3`), none of three runs ended within 260 s, where the others took 174 at most. Its lab was not changed to end sooner.
+
+## The table of targets
+| ten members on that disk | before | target | now |
+|---|---|---|---|
+| p99 send at mean load, scrubbing | 15 to 28 s | 0.5 s | 0.28 to 0.35 s with spread leaders and the first scrub. **0.40 to 0.61** with one leader and the present scrub. The present pair is not measured |
+| a pass of the scrub | | two days | 1.4 to 1.6 days for the median member, and 1.8 to 2.2 for the slowest |
+| p99 send during a refill, over the calm one | 6 | 1.5 | met: 0.7 to 1.0 |
+| a refill's share of the disk's rate | | a half | **missed:** 23 to 43%, with the disk nine tenths busy |
+| a middle's memory at 28 days | about 400 MB | 250 MB | met: [147 MB](../relays/replay-records.md) |
+| disk and memory under steady expiry | | flat within 10% | [met once the caches are full](expiry.md#what-grows) |
+| the fullest swarm, over the mean | up to 2 | 1.25 | met in the planner's model: [1.21 to 1.25](../directory/levelling.md) |
+
 ## Still open
 - The search beyond known damage, and the check each second that a log's last segment is there, still run on the thread. Checkpoints, and the deletion of a whole shard that has moved, are not paced.
 - A disk that mail alone overloads for over half a minute passes for a slow one, and a refill then takes up to half of it until one step is quick.
