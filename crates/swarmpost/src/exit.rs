@@ -17,7 +17,7 @@ Exit codes:
   4  unknown: it may or may not be stored; trying again is safe
   5  unreachable: the network did not answer in time
   6  unhealthy: a check found a problem
-  7  partial: a batch's bad lines were left out, and the others are queued";
+  7  partial: a batch's bad lines were left out, and the others are queued; or only some files were carried";
 
 /// Why a command failed. Scripts rely on these numbers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]

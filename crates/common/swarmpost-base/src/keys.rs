@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use crate::crypto::{Ed25519, ed25519_verify, ed25519_verify_all};
+use crate::hpke::{OpeningKey, SealingKey};
 
 /// A secret key. Clones share one copy, which is wiped with the last of them.
 #[derive(Clone)]
@@ -27,8 +28,16 @@ impl SigningKey {
 
     /// X25519 between this key and `other`, whose owner gets the same bytes. They must be hashed before use.
     pub fn agree(&self, other: &PublicKey) -> Option<[u8; 32]> {
-        let scalar = *crate::crypto::sha512(self.seed()).first_chunk().expect("SHA-512 has 64 bytes");
-        Some(other.point()?.to_montgomery().mul_clamped(scalar).to_bytes())
+        Some(other.point()?.to_montgomery().mul_clamped(self.scalar()).to_bytes())
+    }
+
+    /// What opens messages to the [`PublicKey::sealing_key`] of its public half.
+    pub fn opening_key(&self) -> OpeningKey {
+        OpeningKey::from_secret(self.scalar())
+    }
+
+    fn scalar(&self) -> [u8; 32] {
+        *crate::crypto::sha512(self.seed()).first_chunk().expect("SHA-512 has 64 bytes")
     }
 
     /// The bytes to store.
@@ -79,6 +88,11 @@ impl PublicKey {
     /// The key's curve point. `None` if it is off the curve, or of small order, for which anyone can sign.
     pub fn point(&self) -> Option<EdwardsPoint> {
         CompressedEdwardsY(self.0).decompress().filter(|point| !point.is_small_order())
+    }
+
+    /// The same point as an X25519 key.
+    pub fn sealing_key(&self) -> Option<SealingKey> {
+        Some(SealingKey(self.point()?.to_montgomery().to_bytes()))
     }
 
     /// Checks a signature made by [`SigningKey::sign`].

@@ -38,6 +38,11 @@ impl Cipher {
         Self::derive("swarmpost onion 1 payload", seed)
     }
 
+    /// The cipher for the chunks of a read that is collected.
+    pub fn for_collected(seed: &Seed) -> Self {
+        Self::derive("swarmpost onion 1 collected", seed)
+    }
+
     fn derive(purpose: &str, material: &[u8]) -> Self {
         let secret = Zeroizing::new(blake3::derive_key(purpose, material));
         Self { key: crypto::Cipher::aes_256_gcm(&secret), secret, count: 0 }

@@ -7,6 +7,7 @@
 #![cfg_attr(not(feature = "keyring"), allow(dead_code, unused_imports))]
 
 mod branch;
+mod collected;
 #[cfg(feature = "keyring")]
 mod keyring;
 mod layer;
@@ -17,11 +18,12 @@ mod replay;
 mod worker;
 
 pub use branch::{BranchReader, BranchReplies};
+pub use collected::{Collector, open_collected};
 #[cfg(feature = "keyring")]
 pub use keyring::{HeaderOpener, Keyring, OpenedHeader};
 pub use member::{Opened, ReplyWriter, UncheckedRequest};
 pub use middle::{MiddleCircuit, MiddleFailure, Peeled};
-pub use worker::{Hop, Path, ReadError, ReplyReader, SealError, seal, seal_with};
+pub use worker::{Hop, Path, ReadError, ReplyKeys, ReplyReader, SealError, seal, seal_ahead, seal_with};
 
 /// Why a node could not peel its layer. The node answers with a reset.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]

@@ -5,8 +5,9 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
-use swarmpost_base::limits::{CIRCUIT_WINDOW_BYTES, REPLY_FRAME_BYTES_MAX, ROUTES_MAX};
+use swarmpost_base::limits::{CIRCUIT_WINDOW_BYTES, REPLY_FRAME_BYTES_MAX};
 use swarmpost_base::{Extras, PublicKey, Signature, codec, padding::padded_len};
+use swarmpost_wire::courier::{CARRIED, CARRIED_ROUTES_MAX, SETTLED_BYTES};
 use swarmpost_wire::mail::{Refusal, Reply, Request};
 use swarmpost_wire::peer::Back;
 
@@ -121,8 +122,12 @@ impl Keyring {
 #[cfg(feature = "keyring")]
 impl Opened {
     fn new(layer: &Layer, payload: &[u8], random: &mut impl CryptoRng) -> Self {
-        let writer = ReplyWriter::new(layer.name, LayerSealer::new(layer, random));
-        Self { request: read_request(payload, &layer.name), writer }
+        let request = read_request(payload, &layer.name);
+        let mut writer = ReplyWriter::new(layer.name, LayerSealer::new(layer, random));
+        if request.as_ref().is_ok_and(|it| it.extras.get(CARRIED).is_some()) {
+            writer.least_bytes = SETTLED_BYTES;
+        }
+        Self { request, writer }
     }
 }
 
@@ -135,7 +140,9 @@ fn read_request(payload: &[u8], header: &HeaderName) -> Result<UncheckedRequest,
     if !rest.is_empty() {
         unchecked.extras = codec::decode_prefix(rest).map_err(|_| Refusal::Malformed)?.0;
     }
-    unchecked.proof.take_if(|proof| proof.headers.len() > ROUTES_MAX || !proof.headers.contains(header));
+    unchecked
+        .proof
+        .take_if(|proof| proof.headers.len() > CARRIED_ROUTES_MAX || !proof.headers.contains(header));
     Ok(unchecked)
 }
 
@@ -160,6 +167,8 @@ pub struct ReplyWriter {
     pub epoch: [u8; 4],
     /// How much goes in short frames.
     pub opening_bytes: u64,
+    /// No frame is shorter.
+    pub least_bytes: usize,
     /// The size of later frames.
     frame_bytes: usize,
     /// On a branch: where in `pending` the next reply begins. Each frame says so, and can then be read without the last.
@@ -187,6 +196,7 @@ impl ReplyWriter {
             map_version: 0,
             epoch: [0; 4],
             opening_bytes: OPENING_BYTES,
+            least_bytes: 0,
             frame_bytes: REPLY_FRAME_BYTES_MAX,
             next_reply: None,
             state: WriterState::Open,
@@ -202,6 +212,11 @@ impl ReplyWriter {
     /// How many bytes of replies a branch's frame holds. Each reply has its length before it.
     pub fn branch_room(frame_bytes: usize) -> usize {
         frame_bytes - frame_overhead(false) - size_of::<u16>()
+    }
+
+    /// How many bytes of replies a stream holds whose frames are all of the largest size, and come to `bytes`.
+    pub(crate) fn room_in(bytes: usize) -> usize {
+        bytes - frame_overhead(true) - (bytes / REPLY_FRAME_BYTES_MAX - 1) * frame_overhead(false)
     }
 
     /// Queues a reply, and returns the size of its encoding.
@@ -313,7 +328,7 @@ impl ReplyWriter {
         let last = used == self.pending.len() && self.state == WriterState::Finishing;
         let prefix = used as u16 | if last { LAST_FLAG } else { 0 };
         // Padding and credit are reckoned on the frame as the guard sees it.
-        let len_at_guard = match padded_len(used + self.overhead()) {
+        let len_at_guard = match padded_len(self.least_bytes.max(used + self.overhead())) {
             len if len <= COMMON_BYTES_MAX && !self.is_in_burst => len,
             len => len.next_multiple_of(OPENING_FRAME_BYTES),
         };

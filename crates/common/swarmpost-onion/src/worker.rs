@@ -2,16 +2,19 @@
 
 use bytes::{Buf, BytesMut};
 use rand::{CryptoRng, RngExt};
+use serde::{Deserialize, Serialize};
 use swarmpost_base::limits::{PAYLOAD_BYTES_MAX, ROUTES_MAX};
 use swarmpost_base::padding::padded_len;
 use swarmpost_base::{Extras, NodeId, SigningKey, codec};
 use swarmpost_map::{Map, OnionKey};
+use swarmpost_wire::courier::CARRIED_ROUTES_MAX;
 use swarmpost_wire::link::{Onion, Priority, Route};
 use swarmpost_wire::mail::{Reply, Request};
-use zeroize::Zeroizing;
+use zeroize::{Zeroize, Zeroizing};
 
 use crate::layer::{
-    Cipher, Layer, LayerOpener, MEMBER_INFO, MIDDLE_INFO, OWNER_PURPOSE, Seed, TAG_BYTES, header_name,
+    Cipher, HeaderName, Layer, LayerOpener, MEMBER_INFO, MIDDLE_INFO, OWNER_PURPOSE, Seed, TAG_BYTES,
+    header_name,
 };
 use crate::member::{LAST_FLAG, OwnerProof, REPLY_BYTES_MAX, signed_bytes};
 use crate::middle::{FROM_MEMBER, RECEIPT, SWARM_OUT};
@@ -87,6 +90,23 @@ pub fn seal_with(
     if !(1..=ROUTES_MAX).contains(&paths.len()) {
         return Err(SealError::Routes);
     }
+    let (onion, keys) = seal_ahead(request, extras, owner, paths, 0, random)?;
+    let priority = if bulk { Priority::Part } else { Priority::Newest };
+    Ok((Onion { priority, ..onion }, keys.reader()))
+}
+
+/// As [`seal_with`], for a courier. It may have more routes, and its payload has at least `least_bytes`.
+pub fn seal_ahead(
+    request: &Request,
+    extras: &Extras,
+    owner: Option<&SigningKey>,
+    paths: &[Path],
+    least_bytes: usize,
+    random: &mut impl CryptoRng,
+) -> Result<(Onion, ReplyKeys), SealError> {
+    if !(1..=CARRIED_ROUTES_MAX).contains(&paths.len()) {
+        return Err(SealError::Routes);
+    }
     let seeds: Zeroizing<[Seed; 2]> = Zeroizing::new(random.random());
     let [middle_seed, member_seed] = &*seeds;
     let (mut routes, mut layers, mut names) = (Vec::new(), Vec::new(), Vec::new());
@@ -97,7 +117,7 @@ pub fn seal_with(
             path.middle.seal(MIDDLE_INFO, middle_seed, &[&path.member.node.0.to_le_bytes(), &inner])?;
         routes.push(Route { middle: path.middle.node, header: header.into() });
         names.push(member.name);
-        layers.push(Some((middle, member)));
+        layers.push([middle.name, member.name]);
     }
 
     let proof = owner.map(|key| OwnerProof {
@@ -107,7 +127,7 @@ pub fn seal_with(
     let content = (swarmpost_wire::VERSION, request, proof);
     let mut tail = Vec::new();
     extras.append_to(&mut tail);
-    let len = padded_len(codec::encoded_len(&content) + tail.len() + 2 * TAG_BYTES);
+    let len = padded_len(least_bytes.max(codec::encoded_len(&content) + tail.len() + 2 * TAG_BYTES));
     if len > PAYLOAD_BYTES_MAX {
         return Err(SealError::TooLarge);
     }
@@ -118,8 +138,31 @@ pub fn seal_with(
     Cipher::for_payload(member_seed).seal(&mut payload, 0);
     Cipher::for_payload(middle_seed).seal(&mut payload, 0);
 
-    let priority = if bulk { Priority::Part } else { Priority::Newest };
-    Ok((Onion { priority, twice: false, routes, payload: payload.into() }, ReplyReader::new(layers)))
+    let onion = Onion { priority: Priority::Part, twice: false, routes, payload: payload.into() };
+    Ok((onion, ReplyKeys { seeds: *seeds, names: layers }))
+}
+
+/// All that opens one onion's replies, in a form that can be stored.
+#[derive(Serialize, Deserialize)]
+pub struct ReplyKeys {
+    /// The middle's and the member's, as are each route's names.
+    seeds: [Seed; 2],
+    names: Vec<[HeaderName; 2]>,
+}
+
+impl ReplyKeys {
+    /// A reader that has yet to see a frame.
+    pub fn reader(&self) -> ReplyReader {
+        let layer =
+            |hop: usize, names: &[HeaderName; 2]| Layer { seed: self.seeds[hop].into(), name: names[hop] };
+        ReplyReader::new(self.names.iter().map(|names| Some((layer(0, names), layer(1, names)))).collect())
+    }
+}
+
+impl Drop for ReplyKeys {
+    fn drop(&mut self) {
+        self.seeds.zeroize();
+    }
 }
 
 /// Turns one onion's sealed frames back into replies. The default has no route, and opens none.

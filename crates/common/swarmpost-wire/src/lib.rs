@@ -1,12 +1,13 @@
 //! Every message that crosses a link. All are postcard; new variants go at the end of their enum.
 //!
-//! - [`mail`]: worker and swarm member, inside the onion, and [`custody`]: its extras.
+//! - [`mail`]: worker and swarm member, inside the onion, and [`custody`] and [`courier`]: its extras.
 //! - [`record`]: a mailbox's signed record, [`held`]: how it changes, and [`keeping`]: what its swarm says of it.
 //! - [`lock`]: the record of a person's own mailbox, and [`dates`]: what came before it shut somebody out.
 //! - [`link`]: worker and guard.
 //! - [`peer`]: node and node.
 //! - [`report`] and [`machine`]: node and directory.
 
+pub mod courier;
 pub mod custody;
 pub mod dates;
 pub mod deposits;

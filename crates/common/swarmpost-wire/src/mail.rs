@@ -241,7 +241,8 @@ pub struct PartRange {
 }
 
 impl PartRange {
-    fn is_valid(&self) -> bool {
+    /// Whether it names some parts, and none that cannot be.
+    pub fn is_valid(&self) -> bool {
         self.count > 0 && self.first.checked_add(self.count).is_some_and(|end| end <= PARTS_MAX)
     }
 }
@@ -453,6 +454,8 @@ pub enum Reply {
     Marks(Marks),
     /// A page whose marks the reader has.
     Unmarked(Box<Unmarked>),
+    /// For [`crate::courier::COLLECT`]: some of the replies and padding that only the read key in force opens.
+    Collected(Bytes),
 }
 
 impl Reply {

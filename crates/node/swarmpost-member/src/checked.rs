@@ -5,7 +5,7 @@ use std::ops::Deref;
 use swarmpost_base::PublicKey;
 use swarmpost_onion::UncheckedRequest;
 use swarmpost_wire::held::Held;
-use swarmpost_wire::mail::{Op, Refusal, Request};
+use swarmpost_wire::mail::{Fetch, Op, Refusal, Request, Span};
 use swarmpost_wire::record::Known;
 
 /// A request that is within the limits, and signed by whoever may make it.
@@ -41,6 +41,17 @@ impl<'a> CheckedRequest<'a> {
             return Err(Refusal::NotOwner);
         }
         Ok(Self { request, signer })
+    }
+
+    /// The same for a read whose replies are all sealed to the read key in force. A plain fetch of a group then needs no
+    /// signature, since its reader may not have that key yet.
+    pub fn to_be_sealed(unchecked: &'a UncheckedRequest, held: &Held) -> Result<Self, Refusal> {
+        let request = &unchecked.request;
+        let Op::Fetch(Fetch { follow: false, span: Span::All, .. }) = request.op else {
+            return Err(Refusal::Malformed);
+        };
+        let is_group = !held.is_lock() && held.record().is_some_and(|signed| signed.record.poster.is_some());
+        if is_group { Ok(Self { request, signer: None }) } else { Self::new(unchecked, held) }
     }
 
     /// The key that a post or a put should be signed with, if it is. The record's own rules judge those two, since a

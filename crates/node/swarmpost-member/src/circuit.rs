@@ -3,6 +3,7 @@
 use swarmpost_base::{Extras, Moment, NodeId};
 use swarmpost_onion::ReplyWriter;
 use swarmpost_service::Context;
+use swarmpost_wire::courier::is_passing;
 use swarmpost_wire::mail::Reply;
 use swarmpost_wire::peer::{Back, CircuitId, PeerFrame};
 
@@ -29,6 +30,9 @@ impl Circuit {
 
     /// Ends a circuit on which nothing has been sent, and which therefore has credit.
     pub fn answer(mut self, cx: &mut Context<'_>, reply: &Reply) {
+        if is_passing(reply) {
+            self.writer.least_bytes = 0;
+        }
         self.writer.write_with(reply, &self.extras);
         self.writer.finish();
         self.transmit(cx);

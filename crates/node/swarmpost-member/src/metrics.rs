@@ -47,6 +47,7 @@ impl Totals {
             Reply::Probed(_)
             | Reply::Marks(_)
             | Reply::Unmarked(_)
+            | Reply::Collected(_)
             | Reply::Found(_)
             | Reply::Dropped
             | Reply::Record(_)

@@ -4,6 +4,7 @@ pub mod account;
 mod attach;
 mod backup;
 mod batch;
+mod courier;
 mod devices;
 mod disk;
 mod doctor;
@@ -110,6 +111,9 @@ pub enum Command {
     /// Ask a group who is safe, or answer
     #[command(subcommand, after_help = safety_calls::EXAMPLES)]
     RollCall(safety_calls::SafetyCommand),
+    /// Send and fetch mail with no link, in files that a driver carries
+    #[command(subcommand, after_help = courier::EXAMPLES)]
+    Courier(courier::CourierCommand),
     /// List the messages that are not saved yet
     Outbox,
     /// Take a message out of the outbox
@@ -226,6 +230,7 @@ async fn dispatch(command: Command, session: &Session) -> anyhow::Result<()> {
         Command::Contact(command) => people::contact(session, command).await,
         Command::Group(command) => groups::group(session, command).await,
         Command::RollCall(command) => safety_calls::run(session, command).await,
+        Command::Courier(command) => courier::run(session, command).await,
         Command::Outbox => outbox::outbox(session),
         Command::Cancel { row } => outbox::cancel(session, Row(row)),
         Command::Resend { row } => outbox::resend(session, Row(row)),

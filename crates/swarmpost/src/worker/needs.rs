@@ -14,6 +14,10 @@ pub fn list(session: &Session) -> anyhow::Result<()> {
     if needs.is_empty() && !output.is_json() {
         output.note("Nothing needs you.");
     }
+    print(&needs, output)
+}
+
+pub fn print(needs: &[Need], output: Output) -> anyhow::Result<()> {
     needs.iter().try_for_each(|need| output.result("need", need, describe(need)))
 }
 

@@ -18,6 +18,7 @@ pub fn status(session: &Session) -> anyhow::Result<()> {
         #[serde(flatten)]
         standing: ask::Standing,
         in_line_seconds: Option<u64>,
+        courier: Option<ask::Delay>,
     }
     let client = session.offline()?;
     let (address, progress) = (client.call(ask::OwnAddress {})?, client.call(ask::GetStatus {})?.progress);
@@ -57,11 +58,17 @@ pub fn status(session: &Session) -> anyhow::Result<()> {
     if progress.losses > 0 {
         text += "\nLoss       a swarm has given up some mail, which may have been for you";
     }
+    let courier = client.call(ask::GetCourier {})?;
+    text.extend(courier.map(|delay| format!("\nCourier    {}", super::courier::describe(&delay))));
     let in_line_seconds = client.call(ask::GetWaitInLine {})?;
     text.extend(in_line_seconds.map(|seconds| format!("\nLink       {}", super::in_line::describe(seconds))));
     let standing = client.call(ask::GetStanding {})?;
     text += &super::devices::describe(&standing);
-    session.output.result("status", &Status { address, progress, standing, in_line_seconds }, text)?;
+    session.output.result(
+        "status",
+        &Status { address, progress, standing, in_line_seconds, courier },
+        text,
+    )?;
     Ok(Warnings::new(session.output).tell_lasting(&client)?)
 }
 

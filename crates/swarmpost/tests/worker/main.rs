@@ -2,6 +2,7 @@
 
 mod batches;
 mod catching_up;
+mod courier;
 mod deleting;
 mod devices;
 mod disk;

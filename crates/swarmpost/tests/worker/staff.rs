@@ -12,9 +12,9 @@ const SHEET: &str = "id,name,office,teams\r\n\
     E1,Amina Yusuf,Goma,Water;Logistics\r\nE2,\"Dupré, Zoé\",Goma,Water\r\n\
     E3,John Smith,Bukavu,Logistics\r\nE4,John Smith,Goma,\r\n";
 
-struct Office {
-    world: World,
-    registrar: Worker,
+pub struct Office {
+    pub world: World,
+    pub registrar: Worker,
 }
 
 impl Office {
@@ -23,7 +23,7 @@ impl Office {
     }
 
     /// With the first `N` rows of the sheet enrolled.
-    fn running<const N: usize>() -> (Self, [Worker; N]) {
+    pub fn running<const N: usize>() -> (Self, [Worker; N]) {
         let office = Self::new(World::running());
         assert_eq!(office.import(SHEET, &[]).code, 0);
         let workers =

@@ -40,6 +40,7 @@ mod seeds;
 mod sightings;
 mod sites;
 mod stubs;
+mod trips;
 mod worker;
 mod worker_link;
 mod world;
@@ -54,6 +55,7 @@ pub use radio::Traffic;
 pub use seeds::{Outcome, Summary, Totals, run_group_seeds, run_seed, run_seeds};
 pub use sightings::{Sighted, Sighting};
 pub use swarmpost_radio::{Direction, LinkSpec, Profile};
+pub use trips::Trip;
 pub use worker::Worker;
 pub use world::{Layout, World};
 

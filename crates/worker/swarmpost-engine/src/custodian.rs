@@ -89,6 +89,11 @@ impl Custodian {
         self.probes.values().filter_map(Exchange::due_at).chain(self.compare_at).chain(self.awaits_map_until)
     }
 
+    /// Hears that other shards may be in doubt.
+    pub(crate) fn wake(&mut self) {
+        self.is_stale = true;
+    }
+
     /// Forgets all that may be ahead of the store.
     pub(crate) fn forget(&mut self) {
         *self = Self { revision: self.revision + 1, ..Self::default() };

@@ -8,6 +8,7 @@ mod alive;
 mod beat;
 mod budget;
 mod context;
+mod courier;
 mod custodian;
 mod cuts;
 mod detector;
@@ -44,6 +45,8 @@ use swarmpost_base::{Moment, NodeId, Now, Random, WallTime};
 use swarmpost_map::{Contact, Duty, WorkerMap};
 use swarmpost_wire::link::{Down, Hello, LinkId, Notice, Obstacle, Onion, Rates, StreamId, Target};
 
+use courier::Driver;
+pub use courier::{COURIER_FILE_BYTES_MAX, Carrying, Packed, Written, is_carried_file, is_packed_file};
 use custodian::Custodian;
 use downloads::Downloads;
 use dropper::Dropper;
@@ -235,6 +238,7 @@ struct Work {
     gate: Gate,
     keeper: Keeper,
     custodian: Custodian,
+    driver: Driver,
 
     /// After a failed commit, nothing is fetched until the store has shown room for so many bytes.
     room_needed: Option<usize>,
@@ -262,6 +266,7 @@ impl Engine {
             gate: Gate::default(),
             keeper: Keeper::default(),
             custodian: Custodian::default(),
+            driver: Driver::default(),
 
             room_needed: None,
         };
@@ -563,7 +568,18 @@ impl Engine {
 
 impl Work {
     fn run(&mut self, tx: &Tx, now: Moment) -> Result<()> {
-        let Self { network, reader, sender, downloads, dropper, gate, keeper, custodian, room_needed } = self;
+        let Self {
+            network,
+            reader,
+            sender,
+            downloads,
+            dropper,
+            gate,
+            keeper,
+            custodian,
+            driver,
+            room_needed,
+        } = self;
         network.load_needs(tx, now)?;
         network.save(tx)?;
         custodian.follow_map(tx, network)?;
@@ -576,6 +592,7 @@ impl Work {
                 Owner::Downloads(job) => downloads.hear(tx, network, now, job, report)?,
                 Owner::Keeper(name) => keeper.hear(tx, network, now, name, report)?,
                 Owner::Custodian(shard) => custodian.hear(tx, network, now, shard, report)?,
+                Owner::Courier => driver.hear(network, now, report),
                 Owner::Dropper => dropper.hear(tx, network, now, report)?,
             }
         }
@@ -597,6 +614,7 @@ impl Work {
         sender.is_paused = keeper.holds_mail(tx)?;
         sender.advance(tx, network, reader, now)?;
         keeper.advance(tx, network, reader, now, sender.is_sending_heads())?;
+        driver.advance(tx, network, now);
         if dropper.awaits_list && !gate.is_shut() {
             // The keeper may just have found that nothing is left to write.
             dropper.advance(tx, network, keeper, now)?;
@@ -610,6 +628,7 @@ impl Work {
         self.gate.forget();
         self.keeper.forget();
         self.custodian.forget();
+        self.driver.forget(now);
         (self.sender, self.downloads) = (Sender::new(), Downloads::new());
         self.network.forget_requests(now)
     }
@@ -625,6 +644,7 @@ impl Work {
             .chain(self.gate.timers())
             .chain(self.keeper.timers())
             .chain(self.custodian.timers())
+            .chain(self.driver.timers())
             .filter(|&at| at > now);
         let reads = self.reader.timers(&self.network).filter(|_| self.room_needed.is_none());
         jobs.chain(reads).fold(now + 10 * TRY_GAP_MAX, Moment::min).max(now)

@@ -55,6 +55,8 @@ pub(crate) struct MapCache {
     history: Option<u64>,
     /// An update did not fit. The map in hand may be one that the network lost in a restore.
     wants_whole: bool,
+    /// Present while a courier wants the whole map with its signatures, and then with that.
+    pub passing_on: Option<Option<Bytes>>,
     /// Nothing vouches for it until the rest has come.
     update_start: Bytes,
     is_start_unsaved: bool,
@@ -89,6 +91,7 @@ impl MapCache {
             first_history,
             history: None,
             wants_whole: false,
+            passing_on: None,
             update_start: tx.setting(UPDATE_START).unwrap_or_default().unwrap_or_default(),
             is_start_unsaved: false,
             lag: tx.setting(LAG).unwrap_or_default().unwrap_or_default(),
@@ -102,7 +105,7 @@ impl MapCache {
     }
 
     pub(crate) fn version_to_ask_from(&self) -> u64 {
-        if self.wants_whole { 0 } else { self.verified.version() }
+        if self.wants_whole || self.passing_on == Some(None) { 0 } else { self.verified.version() }
     }
 
     pub(crate) fn update_start(&self) -> Bytes {
@@ -123,6 +126,9 @@ impl MapCache {
     /// Returns whether the map is now newer.
     pub(crate) fn apply(&mut self, update: &[u8]) -> Result<bool, UpdateError> {
         self.is_start_unsaved |= !std::mem::take(&mut self.update_start).is_empty();
+        if self.passing_on == Some(None) && WorkerMap::invited(&self.invite).apply(update) == Ok(true) {
+            self.passing_on = Some(Some(Bytes::copy_from_slice(update)));
+        }
         let before = self.verified.version();
         let name = blake3::Hasher::new()
             .update(&codec::encode(&(&self.invite.signers, before)))

@@ -1,6 +1,7 @@
 //! All between a request and its answer: the map, the links, paths, onions and the retry policy.
 
 mod asking;
+mod carrying;
 mod inputs;
 
 use std::time::Duration;

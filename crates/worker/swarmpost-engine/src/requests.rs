@@ -47,6 +47,8 @@ pub(crate) enum Owner {
     Reader(MailboxId),
     Downloads(u64),
     Dropper,
+    /// Its onions are other workers', so their frames are reported sealed.
+    Courier,
     Custodian(ShardId),
     Keeper(swarmpost_mail::social::TaskName),
 }
@@ -360,7 +362,7 @@ impl Requests {
         };
 
         let first = !matches!(flight.stage, Stage::Flowing | Stage::Resting);
-        if flight.request.is_claim {
+        if flight.request.is_claim || flight.request.owner == Owner::Courier {
             let bytes = sealed.len();
             link.note_middle_heard(now, bytes);
             self.reports.push_back(flight.report(stream, News::Frame(sealed)));

@@ -12,6 +12,9 @@ pub enum InputError {
     /// It looks like an address, and is not a good one.
     #[error(transparent)]
     Address(#[from] AddressError),
+    /// A courier's file is not what it should be.
+    #[error(transparent)]
+    Courier(crate::courier::CourierError),
     /// Its check is of another network.
     #[error("that address belongs to another Swarmpost network, and mail to it would never arrive")]
     ForeignAddress,

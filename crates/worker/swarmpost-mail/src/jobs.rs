@@ -10,8 +10,8 @@ use crate::groups::{Asked, jobs as groups};
 use crate::people::locks;
 use crate::{Result, Tx};
 
-/// A piece of work that has one request open at a time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+/// A piece of work that has one request open at a time. A courier's file stores these, so new variants go at the end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
 pub enum TaskName {
     /// Following or changing a group's record.
     Group(PublicKey),

@@ -5,6 +5,7 @@
 //! Nothing here touches a socket, a file, a thread or a clock.
 
 mod addresses;
+pub mod courier;
 mod error;
 mod event;
 mod features;

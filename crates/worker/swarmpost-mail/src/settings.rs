@@ -187,6 +187,10 @@ impl Tx<'_> {
         if room == self.room()? { Ok(()) } else { self.set_setting(ROOM, &room) }
     }
 
+    pub(crate) fn set_last_sync(&self, at: WallTime) -> Result<()> {
+        self.set_setting(LAST_SYNC, &at)
+    }
+
     pub(crate) fn last_sync(&self) -> Result<Option<WallTime>> {
         self.setting(LAST_SYNC)
     }

@@ -70,6 +70,7 @@ pub(crate) enum Kind {
     HeldTallies,
     Marks,
     Unmatched,
+    CourierTrip,
 }
 
 impl<T: Serialize + DeserializeOwned> Table<T> {

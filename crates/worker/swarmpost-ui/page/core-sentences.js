@@ -31,6 +31,16 @@ const ALL = [
   "line {line}: {why}",
   'number {place} in the list, "{text}": {why}',
 
+  // A courier's files
+  "that is not a courier's file",
+  "that file is damaged or cut short; copy it again",
+  "that file has not been carried yet; give it to the driver",
+  "that file has been carried already; give it back to the worker who packed it",
+  "that file was packed on another device, or too long ago",
+  "that file is from another network",
+  "that file is from another release of Swarmpost; both devices need the same one",
+  "the files are no longer being carried; start again, and it goes on where it stopped",
+
   // The device
   "the local store is damaged ({detail}); the key is safe, and `swarmpost repair` saves all that is intact",
   "the local store has been replaced or moved while this program had it open; start the program again",

@@ -1,6 +1,7 @@
 //! Readers' streams: who is served next, who waits for what, and who is sent away.
 
 mod cache;
+mod collecting;
 mod disk;
 mod fork;
 mod jobs;
@@ -140,7 +141,7 @@ impl Reads {
             self.audiences.entry(shard).or_default().followers.insert((mailbox, key));
             self.newly_followed.push((shard, topic(&mailbox)));
         }
-        let stream = Stream::new(circuit, shard, mailbox, reader);
+        let stream = Stream::new(cx, circuit, shard, mailbox, reader);
         if stream.reader.as_ref().is_some_and(Reader::follows) {
             self.following.insert((stream.asked_at, key));
         }
@@ -295,6 +296,7 @@ impl Reads {
                 }
             }
         }
+        bytes += stream.pad();
         self.transmit(cx, key);
         if let Some(branch) = branch {
             let key = branch.circuit.key;

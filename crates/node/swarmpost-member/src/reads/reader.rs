@@ -2,11 +2,13 @@
 
 use swarmpost_base::{MailboxId, PublicKey};
 use swarmpost_onion::UncheckedRequest;
+use swarmpost_wire::courier::{COLLECT, COLLECTED_TURNS_MAX};
 use swarmpost_wire::dates::WANTS_TIME;
 use swarmpost_wire::held::{Held, RecordPages};
 use swarmpost_wire::mail::{Fetch, Op, Refusal, Reply, SKIP_THROUGH, Span};
-use swarmpost_wire::record::{Known, Shelves, TURNS};
+use swarmpost_wire::record::{Known, Shelves, TURNS, TURNS_MAX};
 
+use super::collecting::Collecting;
 use super::fork::Fork;
 use super::marking::Branch;
 use super::source::Source;
@@ -22,6 +24,8 @@ pub struct Reader {
     pub is_slice: bool,
     /// How much goes in short frames, if not the usual.
     pub opening_bytes: Option<u64>,
+    /// If a courier carries its replies.
+    pub collecting: Option<Box<Collecting>>,
     unchecked: UncheckedRequest,
     /// With the read key that has signed the request.
     task: Option<(PublicKey, Task)>,
@@ -42,7 +46,9 @@ impl Reader {
             _ => is_slice.then_some(0),
         };
         let (fork, known) = (Fork::new(&unchecked.extras), record_named(&unchecked.request.op));
-        Self { is_slice, opening_bytes, fork, unchecked, task: None, known, learning: None }
+        let collecting = unchecked.extras.get(COLLECT).map(|collect| Collecting::new(collect).into());
+        let opening_bytes = opening_bytes.filter(|_| collecting.is_none());
+        Self { is_slice, opening_bytes, collecting, fork, unchecked, task: None, known, learning: None }
     }
 
     /// The reader of the backlog whose marks have just been given, and the size of its frames.
@@ -62,6 +68,11 @@ impl Reader {
 
     pub fn is_subscribed(&self) -> bool {
         self.task.as_ref().is_some_and(|(_, task)| task.is_subscribed())
+    }
+
+    /// The read key for which mail is being read.
+    pub fn admitted(&self) -> Option<PublicKey> {
+        self.task.as_ref().map(|(key, _)| *key)
     }
 
     pub fn next(&mut self, source: &mut Source<'_>) -> Result<Next, Failure> {
@@ -89,7 +100,8 @@ impl Reader {
             let pages = pages.with_keeping(crate::note::keeping_in(source.age, source.mailbox, held));
             let pages = pages.with_time(self.unchecked.extras.get(WANTS_TIME).map(|()| source.now.wall));
             let latest = held.id().number.min(if first.0 == TURNS { first.1 } else { u32::MAX });
-            self.learning = Some(pages.with_turns(source.turns(latest, known.id.number)?).into());
+            let most = if is_fetch && self.collecting.is_some() { COLLECTED_TURNS_MAX } else { TURNS_MAX };
+            self.learning = Some(pages.with_turns(source.turns(latest, known.id.number, most)?).into());
             self.known = Some(Known { id: held.id(), shelves: Shelves(known.shelves.0 & !held.lacking().0) });
             // Mail follows only for the read key in force, so a change that has put somebody out ends the stream.
             match is_fetch.then(|| self.admit(source.mailbox, held)) {
@@ -98,17 +110,24 @@ impl Reader {
             }
             return self.next(source);
         }
-        match self.admit(source.mailbox, held) {
-            Ok(task) => task.next(source),
-            Err(refusal) => source.once_certain(Next::Last(Reply::Declined(refusal))),
-        }
+        let next = match self.admit(source.mailbox, held) {
+            Ok(task) => task.next(source)?,
+            Err(refusal) => return source.once_certain(Next::Last(Reply::Declined(refusal))),
+        };
+        Ok(match (&mut self.collecting, &mut self.task) {
+            (Some(collecting), Some((_, task))) => collecting.follow(next, task, source.now.wall),
+            _ => next,
+        })
     }
 
     /// The request's task, if the read key of `held` has signed it.
     fn admit(&mut self, mailbox: &MailboxId, held: &Held) -> Result<&mut Task, Refusal> {
         let key = held.reader(mailbox);
         if self.task.as_ref().is_none_or(|(signer, _)| *signer != key) {
-            let request = CheckedRequest::new(&self.unchecked, held)?;
+            let request = match self.collecting {
+                Some(_) => CheckedRequest::to_be_sealed(&self.unchecked, held),
+                None => CheckedRequest::new(&self.unchecked, held),
+            }?;
             self.task = Some((key, Task::new(request, &self.unchecked.extras)?));
         }
         Ok(&mut self.task.as_mut().expect("it was there, or has just been made").1)

@@ -6,7 +6,7 @@ use swarmpost_base::{MailboxId, Moment, Now, ShardId, WallTime};
 use swarmpost_replica::{Freshness, ReadError, Replicas};
 use swarmpost_wire::keeping::Age;
 use swarmpost_wire::mail::{Cursor, Item, ItemId, Lane, LossMark, Refusal, Room};
-use swarmpost_wire::record::{TURNS_MAX, Turn};
+use swarmpost_wire::record::Turn;
 
 use super::cache::{Body, Cache, Key};
 use super::jobs::{Want, item_in};
@@ -192,13 +192,13 @@ impl Source<'_> {
         Ok(awaited.min(self.slot(Lane::Main, oldest, oldest)?.record))
     }
 
-    /// Where records came into force, from `latest` back to `since`.
-    pub fn turns(&self, latest: u32, since: u32) -> Result<Vec<Turn>, Failure> {
+    /// Where records came into force, from `latest` back to `since`. It gives at `most` so many.
+    pub fn turns(&self, latest: u32, since: u32, most: usize) -> Result<Vec<Turn>, Failure> {
         let record_of = |number| Ok::<_, Failure>(self.slot(Lane::Main, number, number)?.record);
         let (gone, last) =
             (self.ledger.gone(self.mailbox, Lane::Main), self.ledger.last(self.mailbox, Lane::Main));
         let (mut turns, mut turn) = (Vec::new(), Turn { record: latest, first: last + 1 });
-        while turn.record >= since.max(1) && turns.len() < TURNS_MAX {
+        while turn.record >= since.max(1) && turns.len() < most {
             // Most turns are near the end, which is in memory. So the search goes back in steps that double.
             let (mut before, mut step) = (gone, 1);
             while before + 1 < turn.first {

@@ -3,6 +3,7 @@
 //! It runs on the simulator, whose timing has no noise from a busy machine, so every guess is made under better
 //! conditions than a real node has.
 
+mod driver;
 mod guesses;
 mod resends;
 mod score;
@@ -12,6 +13,7 @@ mod urgency;
 use swarmpost_base::NodeId;
 use swarmpost_sim::Sighting;
 
+use driver::Driver;
 use resends::Resends;
 use score::Score;
 use trial::{Conditions, Trial};
@@ -26,7 +28,8 @@ pub struct Arguments {
     seed: u64,
 }
 
-/// Returns whether no relay paired senders with recipients better than by chance, decoys covered resends, and no member found urgent mail.
+/// Returns whether no relay paired senders with recipients better than by chance, decoys covered resends, no member found urgent mail,
+/// and a courier's files showed nothing.
 pub fn main(Arguments { messages, seed }: Arguments) -> bool {
     let trials = std::thread::scope(|scope| {
         let runs =
@@ -69,7 +72,15 @@ pub fn main(Arguments { messages, seed }: Arguments) -> bool {
     let Urgency { member, device } = Urgency::run((messages / 10).max(40), seed);
     println!("\nWhich part of a backlog holds urgent mail");
     println!("  {:<24} {member}\n  {:<24} {device}", "by its member", "by what is shown first");
-    let has_passed = unpaired && !member.beats_chance() && resends.are_covered();
+    let driver = Driver::run((messages / 10).max(40), seed);
+    println!("\nA courier says for whom mail was waiting. {} files show a mailbox or a text", driver.exposed);
+    for (how, score) in
+        [("by sizes", driver.sizes), ("by times", driver.times), ("by what comes", driver.device)]
+    {
+        println!("  {how:<24} {score}");
+    }
+    let is_carried_blind = driver.exposed == 0 && !driver.sizes.beats_chance();
+    let has_passed = unpaired && is_carried_blind && !member.beats_chance() && resends.are_covered();
     println!("\ncurious: {}", if has_passed { "PASSED" } else { "FAILED" });
     has_passed
 }

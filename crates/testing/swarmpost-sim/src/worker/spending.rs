@@ -34,11 +34,13 @@ pub(crate) struct Spending {
     first_tries: f64,
     /// What it may spend beyond the budget, in bytes a second.
     extra_rate: f64,
+    /// The first tries of other workers' onions, while it is a courier.
+    pub carried_bytes: f64,
 }
 
 impl Spending {
     pub(crate) fn forgive(&mut self) {
-        *self = Self { extra_rate: self.extra_rate, ..Self::default() };
+        *self = Self { extra_rate: self.extra_rate, carried_bytes: self.carried_bytes, ..Self::default() };
     }
 }
 
@@ -83,7 +85,7 @@ impl World {
         }
         let requests = mailboxes as u64 + left.queued + left.refused + left.unknown;
         (spending.work_left, spending.first_tries) =
-            (work_left, (left.send_bytes_left + requests * REQUEST_BYTES) as f64);
+            (work_left, (left.send_bytes_left + requests * REQUEST_BYTES) as f64 + spending.carried_bytes);
         let (bytes, first_tries) = (spending.bytes, spending.first_tries);
         self.check(ensure(bytes <= BURST_BYTES + first_tries, || {
             format!(

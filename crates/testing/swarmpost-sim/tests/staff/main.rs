@@ -5,6 +5,7 @@ mod boards;
 mod cases;
 mod claims;
 mod costs;
+mod courier;
 mod devices;
 mod earlier;
 mod in_force;

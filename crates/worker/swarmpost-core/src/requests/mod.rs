@@ -1,5 +1,6 @@
 //! Every request. Each is written as a function, whose arguments after the first become the fields of its struct.
 
+mod courier;
 mod device;
 mod devices;
 mod files;
@@ -15,11 +16,13 @@ mod sending;
 mod staff;
 
 pub use {
-    device::*, devices::*, files::*, groups::*, link::*, news::*, page::*, people::*, reading::*,
+    courier::*, device::*, devices::*, files::*, groups::*, link::*, news::*, page::*, people::*, reading::*,
     safety_calls::*, search::*, sending::*, staff::*,
 };
 
 pub(crate) const ALL: &[&[crate::request::Named]] = &[
+    courier::QUERIES,
+    courier::CONTROLS,
     device::QUERIES,
     device::COMMANDS,
     device::CONTROLS,

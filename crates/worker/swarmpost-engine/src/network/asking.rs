@@ -44,9 +44,9 @@ impl Ask<'_> {
 
 /// A request that is ready to leave.
 pub(crate) struct Sealed {
-    duty: Duty,
-    onion: Onion,
-    request: Request,
+    pub(super) duty: Duty,
+    pub(super) onion: Onion,
+    pub(super) request: Request,
 }
 
 impl Sealed {
@@ -207,7 +207,7 @@ impl Network {
         self.open(now, Sealed { duty, onion, request }, true)
     }
 
-    fn open(&mut self, now: Moment, sealed: Sealed, is_first_try: bool) -> Option<StreamId> {
+    pub(super) fn open(&mut self, now: Moment, sealed: Sealed, is_first_try: bool) -> Option<StreamId> {
         let Sealed { duty, onion, request } = sealed;
         let link = self.slots.link_mut(duty)?;
         self.streams_made += 1;

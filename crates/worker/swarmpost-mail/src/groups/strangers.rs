@@ -89,7 +89,7 @@ impl Groups<'_> {
         self.list_is_behind()
     }
 
-    fn spend(self, key: &PublicKey, page: &RecordPage) -> Result<bool> {
+    pub(super) fn spend(self, key: &PublicKey, page: &RecordPage) -> Result<bool> {
         let kept = if is_request(self.0, key)? { self.get(key)? } else { None };
         // The worker's own changes are asked for.
         let is_asked = |standing, changes| standing == Standing::Member && changes > 0;

@@ -122,6 +122,25 @@ impl Groups<'_> {
         Ok(next.filter(|_| goes_on))
     }
 
+    /// The same for the record that a courier has brought with a group's mail. One that `is_cut` is asked for alone.
+    pub(crate) fn take_collected(
+        self,
+        key: &PublicKey,
+        known: Known,
+        pages: Vec<RecordPage>,
+        is_cut: bool,
+    ) -> Result<()> {
+        if is_cut {
+            return self.update(key, |kept| kept.tracker.await_turns());
+        }
+        for page in &pages {
+            if !self.spend(key, page)? {
+                return Ok(());
+            }
+        }
+        self.take_pages(key, known, None, pages)
+    }
+
     /// Takes the receipt that came with the answer to an upload.
     pub fn take_receipt(self, key: &PublicKey, receipt: Receipt) -> Result<()> {
         self.step_in(key, |_, cx| cx.archive.take_receipt(Some(receipt)))

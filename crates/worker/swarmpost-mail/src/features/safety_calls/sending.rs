@@ -349,6 +349,11 @@ impl SafetyCalls<'_> {
         Ok(Some(task))
     }
 
+    /// Why its swarm last refused a reply.
+    pub(crate) fn last_refusal(self, id: MessageId) -> Result<Option<Refusal>> {
+        Ok(self.unsent_as(id)?.and_then(|unsent| unsent.refusal))
+    }
+
     /// Hears that a reply is saved, or why not.
     pub(crate) fn take_outcome(self, id: MessageId, refusal: Option<&Refusal>) -> Result<()> {
         let (tx, Some(unsent)) = (self.0, self.unsent_as(id)?) else { return Ok(()) };

@@ -105,6 +105,11 @@ impl Staff<'_> {
         if is_announced || self.is_registrar()? { self.want_dates_again() } else { self.read_book_again() }
     }
 
+    /// Has the next fetch ask for the book, whatever the all-staff list shows.
+    pub(crate) fn forget_that_book_is_new(self) -> Result<()> {
+        Ok(self.0.db.remove_setting(IS_AS_NEW_AS_LIST)?)
+    }
+
     /// Hears that a group has another record. That is how a worker learns that the book has changed.
     pub(crate) fn hear_of_record(self, group: &PublicKey, has_new_key: bool) -> Result<()> {
         self.expect(*group, [])?;

@@ -1,0 +1,283 @@
+//! Taking in a file that has come back. Any of its answers may be missing, cut short, or older than what the device has.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use swarmpost_base::{Extras, MailboxId, SigningKey, WallTime};
+use swarmpost_map::Map;
+use swarmpost_wire::courier::READ_AT;
+use swarmpost_wire::custody::FIRST_NEW;
+use swarmpost_wire::mail::{Cursor, Page, Refusal, Reply};
+use swarmpost_wire::record::RecordPage;
+
+use super::{Courier, CourierError, Delay, Errand, FileName, Read, STATE, State, TRIPS, Trip};
+use crate::jobs::TaskName;
+use crate::{Event, Result};
+
+/// A read that was cut short asks for so many times as much room in the next file.
+const GROWTH: u64 = 4;
+
+/// Opens the chunks of a read with its mailbox's read key.
+pub type Unseal = fn(&SigningKey, &[Bytes]) -> Vec<(Reply, Extras)>;
+
+/// What a member has said to one onion.
+pub struct Answer {
+    /// That onion's place in its file.
+    pub onion: usize,
+    /// Its replies.
+    pub replies: Vec<Reply>,
+    /// The extras of the last.
+    pub extras: Extras,
+    /// Whether the member itself ended them.
+    pub is_whole: bool,
+}
+
+/// What a file has brought. The field names are JSON's.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Opened {
+    /// How many of the worker's messages it has shown to be saved.
+    pub saved: u64,
+    /// And how many of their answers to roll calls.
+    pub answers_saved: u64,
+    /// How many messages have come.
+    pub received: u64,
+    /// How many of the packed file's requests have had no whole answer, in this file or an earlier one.
+    pub unanswered: u64,
+    /// Whether some mailbox had more mail than there was room for.
+    pub has_more: bool,
+    /// Whether all of it had been taken before.
+    pub is_repeat: bool,
+    /// Whether some of it was damaged. The rest has been taken.
+    pub is_damaged: bool,
+    /// Whether it has brought a newer map, which the next file uses.
+    pub is_map_new: bool,
+    /// How far behind the device now is.
+    #[serde(flatten)]
+    pub delay: Delay,
+}
+
+impl Answer {
+    fn records(&self) -> Vec<RecordPage> {
+        let pages = self.replies.iter();
+        pages
+            .filter_map(|it| if let Reply::Record(page) = it { Some((**page).clone()) } else { None })
+            .collect()
+    }
+}
+
+impl Courier<'_> {
+    /// Takes the `answers` in the file called `name`. It `has_map` if it has brought a true one.
+    pub fn take(
+        self,
+        map: Option<&Map>,
+        name: &FileName,
+        answers: &[Answer],
+        has_map: bool,
+        unseal: Unseal,
+    ) -> Result<Opened> {
+        let (tx, mut state) = (self.0, self.state()?);
+        let mut trip = TRIPS.get(tx, name)?.ok_or(CourierError::NotOurs)?;
+        let heard = Vec::from_iter(
+            answers.iter().filter_map(|answer| Some((&trip.errands.get(answer.onion)?.as_ref()?.0, answer))),
+        );
+        let (saved, answers_saved) = map.map_or(Ok((0, 0)), |map| self.take_sends(map, &heard))?;
+        let were_books_latest = self.take_records(&heard)?;
+        let (mut ended, mut has_more) = (BTreeSet::new(), false);
+        for (errand, answer) in &heard {
+            let Errand::Mailbox { mailbox, cursor, .. } = errand else { continue };
+            let read = state.mailboxes.entry(*mailbox).or_default();
+            match self.take_mailbox(mailbox, *cursor, answer, unseal, trip.packed_at, read)? {
+                Some(true) => drop(ended.insert(*mailbox)),
+                Some(false) => has_more |= answer.is_whole,
+                None => {}
+            }
+        }
+        let has_book = heard.iter().any(|(it, _)| matches!(it, Errand::Record(record) if record.is_book()));
+        self.take_news(&trip, &mut state, has_book, &ended)?;
+        if !were_books_latest {
+            tx.staff().read_book_again()?;
+            tx.outgoing()
+                .mailboxes()?
+                .iter()
+                .try_for_each(|queue| tx.groups().ask_for_revocations(&queue.0))?;
+        }
+        for answer in answers.iter().filter(|answer| answer.is_whole) {
+            trip.errands.get_mut(answer.onion).into_iter().for_each(|errand| *errand = None);
+        }
+        if has_map {
+            state.map_at = state.map_at.max(Some(trip.packed_at));
+        }
+        self.settle(&mut state)?;
+        TRIPS.put(tx, name, &trip)?;
+        Ok(Opened {
+            saved,
+            answers_saved,
+            received: self.count_received(),
+            unanswered: trip.errands.iter().flatten().count() as u64,
+            has_more,
+            is_repeat: false,
+            is_damaged: false,
+            is_map_new: false,
+            delay: self.delay_in(&state)?,
+        })
+    }
+
+    fn take_sends(self, map: &Map, heard: &[(&Errand, &Answer)]) -> Result<(u64, u64)> {
+        let (mut messages, mut answers) = (0, 0);
+        for (errand, Answer { replies, extras, .. }) in heard {
+            match (errand, replies.first()) {
+                (Errand::Heads { queue, mailbox, checked, heads }, Some(reply)) => {
+                    self.hear_epochs(map, mailbox, *checked, extras)?;
+                    messages += self.take_sent(map, (*queue, *mailbox), heads, (reply, extras))?;
+                }
+                (Errand::Reply { name, mailbox, checked }, Some(reply)) => {
+                    self.hear_epochs(map, mailbox, *checked, extras)?;
+                    answers += u64::from(self.take_replied(map, *name, (reply, extras))?);
+                }
+                _ => {}
+            }
+        }
+        Ok((messages, answers))
+    }
+
+    /// Groups' come before the book, which their keys open, and all before mail. Returns whether the books' answers are
+    /// to the last time that they were asked for.
+    fn take_records(self, heard: &[(&Errand, &Answer)]) -> Result<bool> {
+        let mut jobs = Vec::from_iter(heard.iter().filter_map(|(errand, answer)| match errand {
+            Errand::Record(record) => Some((record, answer.records())),
+            _ => None,
+        }));
+        jobs.sort_by_key(|(record, _)| !matches!(record.name, TaskName::Group(_)));
+        let mut are_latest = true;
+        for (record, _) in jobs.iter().filter(|(record, _)| record.is_book()) {
+            are_latest &= self.is_latest(record)?;
+        }
+        for (errand, answer) in heard {
+            if let Errand::Mailbox { mailbox, known: Some(known), .. } = errand {
+                self.take_records_of(mailbox, *known, &answer.records())?;
+            }
+        }
+        jobs.into_iter().try_for_each(|(record, pages)| self.take_record(record, pages))?;
+        // The list may have been read after the book, so it cannot vouch for that.
+        self.0.staff().forget_that_book_is_new().map(|()| are_latest)
+    }
+
+    /// Takes a read's pages and parts. Returns whether they reached the mailbox's end, if any could be opened.
+    fn take_mailbox(
+        self,
+        mailbox: &MailboxId,
+        asked: Cursor,
+        answer: &Answer,
+        unseal: Unseal,
+        packed_at: WallTime,
+        read: &mut Read,
+    ) -> Result<Option<bool>> {
+        let (tx, incoming) = (self.0, self.0.incoming());
+        let followed =
+            incoming.mailbox(mailbox)?.filter(|_| tx.db.mailboxes().is_reading(mailbox).unwrap_or(false));
+        let Some(followed) = followed else { return Ok(None) };
+        if answer.replies.contains(&Reply::Declined(Refusal::NotOwner)) {
+            incoming.fetch_refused(mailbox)?;
+        }
+        let chunks = answer.replies.iter().filter_map(|it| match it {
+            Reply::Collected(chunk) => Some(chunk.clone()),
+            _ => None,
+        });
+        let replies = unseal(&followed.key, &Vec::from_iter(chunks));
+        let last = replies
+            .iter()
+            .rev()
+            .find_map(|(it, _)| if let Reply::Page(page) = it { Some(page) } else { None });
+        // It may be of another history, and so is taken whole or not at all.
+        let is_behind = last.is_some_and(|page| page.next() < followed.cursor.number);
+        let (mut is_end, mut bytes) = (None, 0);
+        for (reply, extras) in &replies {
+            match reply {
+                Reply::Page(page) if !is_behind => {
+                    let read_at = extras.get(READ_AT).unwrap_or(packed_at);
+                    incoming.note_fork(mailbox, extras.get(FIRST_NEW))?;
+                    if incoming.take_page(mailbox, &aged(page, tx.wall() - read_at.max(packed_at)))?.is_none()
+                    {
+                        return Ok(None);
+                    }
+                    let date = if page.end { Some(read_at) } else { page.saved_at.last().copied() };
+                    (read.complete_to, is_end) = (read.complete_to.max(date), Some(page.end));
+                    bytes += page.items.iter().map(|item| item.body.len() as u64).sum::<u64>();
+                }
+                Reply::Part { id, index, body } => {
+                    let downloading = tx.downloading();
+                    for file in downloading.wanted()?.into_iter().filter(|file| file.mailbox == *mailbox) {
+                        // An old word that a part is gone may be from before its sender sent it again.
+                        if downloading.item(file.row)? == Some(*id) && (body.is_some() || !is_behind) {
+                            downloading.store_part(file.row, *index, body.as_deref(), false)?;
+                        }
+                    }
+                }
+                Reply::Declined(Refusal::Diverged) if asked.number > 0 => {
+                    incoming.diverged(mailbox, asked)?
+                }
+                _ => {}
+            }
+        }
+        if let Some(is_end) = is_end {
+            let files = tx.downloading().wanted()?.into_iter().filter(|file| file.mailbox == *mailbox);
+            // Text comes before files, so those count for little.
+            let files = files.map(|file| file.bytes_left).sum::<u64>().min(bytes.max(1 << 16));
+            read.bytes = if is_end { bytes + files } else { bytes * GROWTH };
+        }
+        Ok(is_end)
+    }
+
+    /// Frees the posts whose news has come.
+    fn take_news(
+        self,
+        trip: &Trip,
+        state: &mut State,
+        has_book: bool,
+        ended: &BTreeSet<MailboxId>,
+    ) -> Result<()> {
+        let groups = self.0.groups();
+        for (queue, briefing) in &trip.briefings {
+            let notes = groups.mailbox_with_notes(&queue.0)?;
+            let has_come = notes.map_or(has_book, |mailbox| ended.contains(&mailbox))
+                && !groups.are_revocations_coming(&queue.0, false)?;
+            if has_come && state.briefed.get(queue).is_none_or(|old| old.through <= briefing.through) {
+                state.briefed.insert(*queue, briefing.clone());
+            }
+        }
+        Ok(())
+    }
+
+    /// Stores `state`, without what is no longer needed. The last sync is that of the courier's read, and not now.
+    fn settle(self, state: &mut State) -> Result<()> {
+        let tx = self.0;
+        if tx.last_sync()? != state.last_sync {
+            let read_at = state.complete_to(&tx.identity().mailbox()).unwrap_or_default().min(tx.wall());
+            tx.set_last_sync(*state.last_sync.insert(read_at.max(state.last_sync.unwrap_or_default())))?;
+        }
+        let (read, queues) = (tx.incoming().mailboxes()?, tx.outgoing().mailboxes()?);
+        state.mailboxes.retain(|mailbox, _| read.iter().any(|it| it.mailbox == *mailbox));
+        state.briefed.retain(|queue, _| queues.contains(queue));
+        tx.set_setting(STATE, state)
+    }
+
+    fn count_received(self) -> u64 {
+        let events = &self.0.changes.borrow().events;
+        let rows = events.iter().filter_map(|event| match event {
+            Event::Shown { row, .. } | Event::Delivered { row, .. } => Some(row),
+            _ => None,
+        });
+        BTreeSet::from_iter(rows).len() as u64
+    }
+}
+
+/// A page as its member would give it after so long on the road.
+fn aged(page: &Page, time: std::time::Duration) -> Page {
+    let seconds = if page.items.is_empty() { 0 } else { time.as_secs().try_into().unwrap_or(u32::MAX) };
+    Page {
+        age_seconds: page.age_seconds.saturating_add(seconds),
+        expires_in_seconds: page.expires_in_seconds.saturating_sub(seconds),
+        ..page.clone()
+    }
+}

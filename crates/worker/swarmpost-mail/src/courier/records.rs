@@ -1,0 +1,130 @@
+//! Records by courier: those that come with a group's mail, and those that the device's jobs ask for.
+
+use serde::{Deserialize, Serialize};
+use swarmpost_base::{Extras, MailboxId, codec};
+use swarmpost_store::Keys;
+use swarmpost_wire::courier::COLLECTED_TURNS_MAX;
+use swarmpost_wire::mail::{Op, Request};
+use swarmpost_wire::record::{Known, RecordPage, SHELVES, TURNS};
+
+use super::{Courier, Errand, Order, Stage};
+use crate::Result;
+use crate::jobs::{Task, TaskName};
+
+/// A job's request for a record.
+#[derive(Serialize, Deserialize)]
+pub(super) struct RecordErrand {
+    pub name: TaskName,
+    request: Request,
+    doubts: u32,
+}
+
+impl RecordErrand {
+    /// Whether it is for news of revocations.
+    pub fn is_book(&self) -> bool {
+        matches!(self.name, TaskName::Book | TaskName::OtherBook(_))
+    }
+}
+
+impl Courier<'_> {
+    /// The book is always asked for, since the all-staff list would show only a trip later that it has changed.
+    pub(super) fn record_orders(self, most: usize) -> Result<Vec<Order>> {
+        let (tx, mut orders) = (self.0, Vec::new());
+        tx.staff().read_book_again()?;
+        let mut names = Vec::from_iter(tx.jobs().tasks(0)?.into_iter().map(|(name, _)| name));
+        names.retain(|name| {
+            use TaskName::*;
+            matches!(name, Book | OtherBook(_) | Group(_) | List | Lock(_))
+        });
+        names.sort_by_key(|name| (*name != TaskName::Book, *name));
+        names.dedup();
+        for name in names {
+            let Some(Task { request, doubts, .. }) = tx.jobs().task(name)?.filter(|it| it.known().is_some())
+            else {
+                continue;
+            };
+            let errand = Errand::Record(RecordErrand { name, request: request.clone(), doubts });
+            orders.push(Order { request, extras: Extras::default(), key: None, stage: Stage::Reads, errand });
+            if orders.len() == most {
+                break;
+            }
+        }
+        Ok(orders)
+    }
+
+    /// Whether nothing has called for that record again since it was asked for.
+    pub(super) fn is_latest(self, errand: &RecordErrand) -> Result<bool> {
+        Ok(self.0.jobs().task(errand.name)?.is_some_and(|task| task.doubts == errand.doubts))
+    }
+
+    /// Takes the answer to a job, or as much of it as there was room for. That of a book also answers the doubts that
+    /// the same file has raised: the all-staff list changes daily, and would keep the book in doubt for good.
+    pub(super) fn take_record(self, errand: &RecordErrand, pages: Vec<RecordPage>) -> Result<()> {
+        let tx = self.0;
+        let task = tx.jobs().task(errand.name)?.filter(|task| task.request.mailbox == errand.request.mailbox);
+        let Some(mut task) = task else { return Ok(()) };
+        let pages = match (&errand.request.op, &task.request.op) {
+            (asked, wanted) if asked == wanted => pages,
+            (Op::GetRecord(asked), Op::GetRecord(wanted)) => since(*asked, *wanted, pages),
+            _ => Vec::new(),
+        };
+        if !errand.is_book() {
+            task.doubts = errand.doubts;
+        }
+        for (count, page) in (1..).zip(&pages) {
+            if !tx.groups().afford(&task, page)? {
+                break;
+            } else if page.end {
+                return tx.jobs().take_record(&task, pages[..count].to_vec()).map(drop);
+            }
+            tx.groups().keep_page(&task, &pages[..count])?;
+        }
+        Ok(())
+    }
+
+    /// Takes the records that came before a mailbox's mail, in answer to a read that named `asked`.
+    pub(super) fn take_records_of(
+        self,
+        mailbox: &MailboxId,
+        mut asked: Known,
+        pages: &[RecordPage],
+    ) -> Result<()> {
+        let (tx, groups) = (self.0, self.0.groups());
+        for answer in pages.split_inclusive(|page| page.end) {
+            let Some(held) = tx.incoming().mailbox(mailbox)?.and_then(|it| it.record) else { return Ok(()) };
+            let next = answer[0].record.as_ref().map(|record| record.id()).unwrap_or_default();
+            let answer = since(asked, held, answer.to_vec());
+            asked.id = next;
+            let Some(last) = answer.last() else { continue };
+            let is_cut = !last.end || last.turns().len() >= COLLECTED_TURNS_MAX;
+            match tx.db.mailboxes().get(mailbox)?.keys {
+                Keys::Group(key) => groups.take_collected(&key, held, answer, is_cut)?,
+                _ if is_cut => {}
+                _ => groups.take_record_for(mailbox, held, answer).map(drop)?,
+            }
+        }
+        Ok(())
+    }
+}
+
+/// An answer to `asked`, as it would have been to `held`. Another file may have brought a record since this was packed.
+/// It is empty if that record is the later.
+fn since(asked: Known, held: Known, mut pages: Vec<RecordPage>) -> Vec<RecordPage> {
+    let brought = pages.first().and_then(|page| page.record.as_ref()).map(|record| record.id());
+    let is_of_use = asked.shelves == held.shelves
+        && asked.id.number < held.id.number
+        && brought.is_some_and(|id| id == held.id || id.number > held.id.number);
+    if asked == held {
+        return pages;
+    } else if !is_of_use {
+        return Vec::new();
+    }
+    for page in &mut pages {
+        let turns = Vec::from_iter(page.turns().into_iter().filter(|turn| turn.record >= held.id.number));
+        page.slots.retain(|slot| slot.shelf >= SHELVES || slot.written > held.id.number);
+        if let Some(slot) = page.slots.last_mut().filter(|slot| slot.shelf == TURNS) {
+            slot.data = codec::encode(&turns).into();
+        }
+    }
+    pages
+}
