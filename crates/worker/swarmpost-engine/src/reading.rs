@@ -62,6 +62,9 @@ pub(crate) struct Reading {
     is_covered: bool,
     /// Where the cursor was when this process last left the backlog to another.
     left_at: Option<Cursor>,
+    /// What the last request was for, if a new key ended it. The next asks for as much: meanwhile the link has only been
+    /// timed on short answers, and a gap costs two more requests.
+    span_again: Option<Span>,
     /// It is to be read to its end by a request made at this moment or later.
     wanted_since: Option<Moment>,
     /// The link on which the front stream last reached the end, and when that request was made.
@@ -84,6 +87,7 @@ impl Reading {
             is_ahead: false,
             is_covered: false,
             left_at: None,
+            span_again: None,
             wanted_since,
             finished: None,
             stuck: None,
@@ -168,7 +172,7 @@ impl Reading {
             (stream.open, stream.late) = (None, None);
         }
         self.slices.clear();
-        (self.finished, self.is_ahead) = (None, false);
+        (self.finished, self.is_ahead, self.span_again) = (None, false, None);
         self.wanted_since.get_or_insert(now);
     }
 
@@ -239,7 +243,7 @@ impl Reading {
         let ahead = tx.incoming().ahead(&self.mailbox)?;
         if !stored.in_order {
             fetch.cursor = ahead.map_or(stored.cursor, |ahead| ahead.last);
-            fetch.span = span;
+            fetch.span = self.span_again.take().unwrap_or(span);
             (self.is_ahead, self.is_covered) = (ahead.is_some(), false);
         } else if ahead.is_some() && self.left_at.replace(stored.cursor) != Some(stored.cursor) {
             self.front.close(network);
@@ -500,7 +504,11 @@ impl Reading {
             }
             None if is_open || is_marks_alone => {}
             // It is asked again with the new record.
-            None => drop(self.wanted_since.get_or_insert(now)),
+            None => {
+                self.wanted_since.get_or_insert(now);
+                self.span_again =
+                    open.map(|open| open.fetch.span).filter(|it| matches!(it, Span::Latest { .. }));
+            }
         }
         Ok(())
     }

@@ -166,6 +166,30 @@ fn a_waking_takes_one_onion_for_each_mailbox_and_reads_the_book_only_if_it_has_c
 }
 
 #[test]
+fn a_new_key_costs_one_request_however_slow_the_first_answers_made_the_link_look() {
+    let mut morning = Morning::new(37);
+    let mut waiting = morning.night(Change::Revocation);
+    let Org { world, registrar, .. } = &mut morning.org;
+    let (registrar, worker) = (*registrar, morning.sleeper);
+    let texts =
+        Vec::from_iter((0..24).map(|_| Identity::of_new_account(world.random()).address().to_string()));
+    let list = morning.org.key(registrar, "all-staff");
+    for _ in 0..24 {
+        let post = Message::text(texts.concat());
+        morning.org.world.command(registrar, |tx| tx.post(&list, post, None)).unwrap();
+        waiting += 1;
+    }
+    morning.org.settle(&[]);
+    let world = &mut morning.org.world;
+    let (mailbox, seen) =
+        (world.look(worker, |tx| tx.all_staff_mailbox()).unwrap(), world.events(worker).len());
+    world.set_profile(worker, Profile { loss: 0.0, ..Profile::MOBILE });
+    morning.wake(Program::Sync, waiting);
+    let is_read = |event: &&Event| matches!(event, Event::Path { mailbox: read, .. } if *read == mailbox);
+    assert_eq!(morning.org.world.events(worker)[seen..].iter().filter(is_read).count(), 2);
+}
+
+#[test]
 fn a_waking_after_a_week_renews_only_the_leases_that_no_post_has_renewed() {
     let mut morning = Morning::new(35);
     let mut week_later = |has_posts: bool| {

@@ -37,6 +37,8 @@ const SILENCE_MAX: Duration = Duration::from_secs(10);
 const RETRY_GAP: Duration = Duration::from_millis(250);
 const EVENTS_MAX: usize = 32;
 
+type Events = mpsc::Receiver<(LinkId, GuardEvent)>;
+
 pub struct Mime {
     site: Rc<Site>,
     name: String,
@@ -46,6 +48,8 @@ pub struct Mime {
     tries: HashMap<StreamId, Try>,
     streams_total: u64,
     is_idle: watch::Sender<bool>,
+    /// A client that stays online opens one soon after its first answers, though it has nothing to send.
+    send_link: Option<(GuardLink, Events)>,
 }
 
 struct Try {
@@ -87,7 +91,7 @@ impl Mime {
             errands.new.push(Errand::Record(list, known, Priority::Text));
         }
         let (name, tries, is_idle) = (people.name(worker), HashMap::new(), watch::Sender::new(false));
-        Ok(Self { site, name, dialer, errands, poll_gap, tries, streams_total: 0, is_idle })
+        Ok(Self { site, name, dialer, errands, poll_gap, tries, streams_total: 0, is_idle, send_link: None })
     }
 
     /// Says whether it has nothing to wait for but its next poll.
@@ -99,19 +103,23 @@ impl Mime {
     pub async fn run(mut self) {
         let mut has_had_link = false;
         loop {
-            let (map, (events, heard)) = (self.map(), mpsc::channel(EVENTS_MAX));
-            let (_, guard) = map.relays_with(Duty::Read).choose(&mut rand::rng()).expect("there are guards");
-            let (pass, map_version) = (self.site.invite.pass, Some(self.site.map.borrow().version()));
-            let hello = Hello { pass, duty: Duty::Read, map_version, is_returning: has_had_link };
-            let link = self.dialer.dial(LinkId(0), guard.contact, hello, events);
+            let (link, heard) = self.dial(Duty::Read, has_had_link);
             has_had_link |= self.serve(&link, heard).await;
             self.tries.values_mut().for_each(|it| (it.reader, it.due) = (None, Instant::now()));
             sleep(RETRY_GAP.mul_f64(rand::random())).await;
         }
     }
 
+    fn dial(&self, duty: Duty, is_returning: bool) -> (GuardLink, Events) {
+        let (map, (events, heard)) = (self.map(), mpsc::channel(EVENTS_MAX));
+        let (_, guard) = map.relays_with(duty).choose(&mut rand::rng()).expect("there are guards");
+        let map_version = (duty == Duty::Read).then(|| self.site.map.borrow().version());
+        let hello = Hello { pass: self.site.invite.pass, duty, map_version, is_returning };
+        (self.dialer.dial(LinkId(0), guard.contact, hello, events), heard)
+    }
+
     /// Returns, once the link has ended, whether it was ever up.
-    async fn serve(&mut self, link: &GuardLink, mut heard: mpsc::Receiver<(LinkId, GuardEvent)>) -> bool {
+    async fn serve(&mut self, link: &GuardLink, mut heard: Events) -> bool {
         let mut poll_at = None;
         loop {
             let due = poll_at.map(|at| self.tries.values().map(|it| it.due).fold(at, Instant::min));
@@ -187,6 +195,9 @@ impl Mime {
             self.site.feed.record(&Record::Arrive(record::Show { client, mailbox, id, end }));
         }
         let is_idle = self.tries.is_empty();
+        if is_idle && self.send_link.is_none() {
+            self.send_link = Some(self.dial(Duty::Send, false));
+        }
         self.is_idle.send_if_modified(|was| std::mem::replace(was, is_idle) != is_idle);
     }
 
