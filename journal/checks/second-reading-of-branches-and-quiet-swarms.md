@@ -12,7 +12,7 @@ Those were read, with the changed lines of the promises, the threat model and th
 |---|---|---|
 | `custody::last_text_is_handed_over` | Its survivor was the last member, and is now the nearest, since a trailing member lacks the text. The verdict is the same | The last member too, with the leaders spread |
 | `the_start_of_a_picture_shows_it_…` | It asserted that a swarm could compute what a reader asks for. It now asserts a step of 1 KiB | Nothing, while sketches are asked for by their length |
-| `no_link_behind_nat64` | Its original also gave the network a DNS name, and could judge the bytes of vain calls. The port has 30 s for 60, and also sends | A run with a name |
+| `no_link_behind_nat64` | Its original also gave the network a DNS name, and could judge the bytes of vain calls. The port has 30 s for 60, and also sends | A run with a name, which `no_link_behind_nat64_with_a_name` now is |
 
 ### Mended during the reading
 
