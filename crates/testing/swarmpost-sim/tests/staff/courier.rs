@@ -1,6 +1,8 @@
 //! Mail by courier, through an internet shutdown.
 
+mod changes;
 mod costs;
+mod members;
 mod weeks;
 
 use bytes::Bytes;

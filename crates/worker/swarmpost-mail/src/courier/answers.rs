@@ -13,7 +13,7 @@ use swarmpost_wire::record::RecordPage;
 
 use super::{Courier, CourierError, Delay, Errand, FileName, Read, STATE, State, TRIPS, Trip};
 use crate::jobs::TaskName;
-use crate::{Event, Result};
+use crate::{Event, Followed, Result};
 
 /// A read that was cut short asks for so many times as much room in the next file.
 const GROWTH: u64 = 4;
@@ -83,14 +83,26 @@ impl Courier<'_> {
         );
         let (saved, answers_saved) = map.map_or(Ok((0, 0)), |map| self.take_sends(map, &heard))?;
         let were_books_latest = self.take_records(&heard)?;
-        let (mut ended, mut has_more) = (BTreeSet::new(), false);
+        let is_record_cut =
+            |answer: &Answer| answer.is_whole && answer.records().last().is_some_and(|page| !page.end);
+        let (mut ended, mut has_more) =
+            (BTreeSet::new(), heard.iter().any(|(_, answer)| is_record_cut(answer)));
         for (errand, answer) in &heard {
-            let Errand::Mailbox { mailbox, cursor, .. } = errand else { continue };
+            let (mailbox, cursor) = &match errand {
+                Errand::Mailbox { mailbox, cursor, .. } => (*mailbox, *cursor),
+                Errand::Record(record) if let Some(mailbox) = record.new_group() => {
+                    (mailbox, Cursor::default())
+                }
+                _ => continue,
+            };
             let read = state.mailboxes.entry(*mailbox).or_default();
             match self.take_mailbox(mailbox, *cursor, answer, unseal, trip.packed_at, read)? {
                 Some(true) => drop(ended.insert(*mailbox)),
                 Some(false) => has_more |= answer.is_whole,
                 None => {}
+            }
+            if Some(trip.packed_at) < state.linked_at {
+                read.complete_to = read.complete_to.max(state.linked_at);
             }
         }
         let has_book = heard.iter().any(|(it, _)| matches!(it, Errand::Record(record) if record.is_book()));
@@ -174,9 +186,7 @@ impl Courier<'_> {
         read: &mut Read,
     ) -> Result<Option<bool>> {
         let (tx, incoming) = (self.0, self.0.incoming());
-        let followed =
-            incoming.mailbox(mailbox)?.filter(|_| tx.db.mailboxes().is_reading(mailbox).unwrap_or(false));
-        let Some(followed) = followed else { return Ok(None) };
+        let Some(followed) = self.followed(mailbox)? else { return Ok(None) };
         if answer.replies.contains(&Reply::Declined(Refusal::NotOwner)) {
             incoming.fetch_refused(mailbox)?;
         }
@@ -227,6 +237,12 @@ impl Courier<'_> {
             read.bytes = if is_end { bytes + files } else { bytes * GROWTH };
         }
         Ok(is_end)
+    }
+
+    /// A mailbox, unless the device has stopped reading it since the file was packed.
+    pub(super) fn followed(self, mailbox: &MailboxId) -> Result<Option<Followed>> {
+        let is_read = self.0.db.mailboxes().is_reading(mailbox)?;
+        if is_read { self.0.incoming().mailbox(mailbox) } else { Ok(None) }
     }
 
     /// Frees the posts whose news has come.

@@ -193,7 +193,6 @@ impl Courier<'_> {
     /// What the next file asks, such that about so many `mebibytes` come back. All the mail in it is unknown from now on.
     pub fn plan(self, map: Option<&Map>, mebibytes: u32) -> Result<Plan> {
         let (tx, mut plan, state) = (self.0, Plan::default(), self.state()?);
-        tx.check_access()?;
         let mebibytes = mebibytes.clamp(*MEBIBYTES_RANGE.start(), *MEBIBYTES_RANGE.end()) as usize;
         if let Some(map) = map {
             self.plan_sends(map, &state, mebibytes << 20, &mut plan)?;
@@ -238,20 +237,25 @@ impl Courier<'_> {
 
     fn delay_in(self, state: &State) -> Result<Delay> {
         let tx = self.0;
-        let dates = tx.incoming().mailboxes()?.into_iter().map(|one| state.complete_to(&one.mailbox));
+        let read = tx.incoming().mailboxes()?.into_iter().map(|one| one.mailbox);
+        let dates = read.chain(tx.groups().keyless()?).map(|mailbox| state.complete_to(&mailbox));
         let oldest = tx.db.outbox().rows(1)?.pop().map_or(Ok(None), |row| tx.intact(row))?;
         Ok(Delay { complete_to: dates.min().flatten(), unconfirmed_since: oldest.map(|it| it.written_at) })
     }
 
     fn state(self) -> Result<State> {
-        let (state, last_sync) = (self.0.setting(STATE)?.unwrap_or_default(), self.0.last_sync()?);
-        let linked_at = if state.last_sync == last_sync { state.linked_at } else { last_sync };
-        Ok(State { last_sync, linked_at, ..state })
+        let (mut state, last_sync) = (self.0.setting(STATE)?.unwrap_or_default(), self.0.last_sync()?);
+        if state.last_sync != last_sync {
+            (state.last_sync, state.linked_at) = (last_sync, last_sync);
+            state.mailboxes.clear();
+        }
+        Ok(state)
     }
 }
 
 impl State {
+    /// A member's time counts before that of the last link, which is by the device's own clock.
     fn complete_to(&self, mailbox: &MailboxId) -> Option<WallTime> {
-        self.linked_at.max(self.mailboxes.get(mailbox).and_then(|read| read.complete_to))
+        self.mailboxes.get(mailbox).and_then(|read| read.complete_to).or(self.linked_at)
     }
 }

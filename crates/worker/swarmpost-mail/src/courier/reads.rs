@@ -39,7 +39,7 @@ impl Courier<'_> {
         plan: &mut Plan,
     ) -> Result<()> {
         let (tx, all_staff) = (self.0, self.0.all_staff_mailbox()?);
-        let records = self.record_orders(RECORDS_MAX)?;
+        let records = self.record_orders(map, RECORDS_MAX)?;
         let own = tx.identity().mailbox();
         // With more groups than reads, they take turns.
         let mut mailboxes = tx.incoming().mailboxes()?;

@@ -2,14 +2,19 @@
 
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{Extras, MailboxId, codec};
+use swarmpost_map::Map;
 use swarmpost_store::Keys;
 use swarmpost_wire::courier::COLLECTED_TURNS_MAX;
-use swarmpost_wire::mail::{Op, Request};
-use swarmpost_wire::record::{Known, RecordPage, SHELVES, TURNS};
+use swarmpost_wire::custody::READS_IN;
+use swarmpost_wire::mail::{Fetch, Op, Request};
+use swarmpost_wire::record::{Known, RecordId, RecordPage, SHELVES, Shelves, TURNS};
 
 use super::{Courier, Errand, Order, Stage};
 use crate::Result;
 use crate::jobs::{Task, TaskName};
+
+/// All of a record, for a device that has none of it.
+const WHOLE: Known = Known { id: RecordId { number: 0, tag: [0; 16] }, shelves: Shelves::ALL };
 
 /// A job's request for a record.
 #[derive(Serialize, Deserialize)]
@@ -20,6 +25,14 @@ pub(super) struct RecordErrand {
 }
 
 impl RecordErrand {
+    /// The mailbox, if this is the first request for a group. On a link its record, its keys and its mail take a round
+    /// trip each, so a courier asks for all at once.
+    pub fn new_group(&self) -> Option<MailboxId> {
+        let is_first =
+            matches!(self.name, TaskName::Group(_)) && self.request.op == Op::GetRecord(Known::default());
+        is_first.then_some(self.request.mailbox)
+    }
+
     /// Whether it is for news of revocations.
     pub fn is_book(&self) -> bool {
         matches!(self.name, TaskName::Book | TaskName::OtherBook(_))
@@ -28,7 +41,7 @@ impl RecordErrand {
 
 impl Courier<'_> {
     /// The book is always asked for, since the all-staff list would show only a trip later that it has changed.
-    pub(super) fn record_orders(self, most: usize) -> Result<Vec<Order>> {
+    pub(super) fn record_orders(self, map: &Map, most: usize) -> Result<Vec<Order>> {
         let (tx, mut orders) = (self.0, Vec::new());
         tx.staff().read_book_again()?;
         let mut names = Vec::from_iter(tx.jobs().tasks(0)?.into_iter().map(|(name, _)| name));
@@ -39,12 +52,24 @@ impl Courier<'_> {
         names.sort_by_key(|name| (*name != TaskName::Book, *name));
         names.dedup();
         for name in names {
-            let Some(Task { request, doubts, .. }) = tx.jobs().task(name)?.filter(|it| it.known().is_some())
+            let Some(Task { mut request, doubts, .. }) =
+                tx.jobs().task(name)?.filter(|it| it.known().is_some())
             else {
                 continue;
             };
-            let errand = Errand::Record(RecordErrand { name, request: request.clone(), doubts });
-            orders.push(Order { request, extras: Extras::default(), key: None, stage: Stage::Reads, errand });
+            let (errand, mut extras) =
+                (RecordErrand { name, request: request.clone(), doubts }, Extras::default());
+            if let Some(mailbox) = errand.new_group() {
+                request.op = Op::Fetch(Fetch { record: Some(WHOLE), ..Fetch::default() });
+                extras.set(READS_IN, &map.epochs(map.shard_of(&mailbox)).current());
+            }
+            orders.push(Order {
+                request,
+                extras,
+                key: None,
+                stage: Stage::Reads,
+                errand: Errand::Record(errand),
+            });
             if orders.len() == most {
                 break;
             }
@@ -60,10 +85,19 @@ impl Courier<'_> {
     /// Takes the answer to a job, or as much of it as there was room for. That of a book also answers the doubts that
     /// the same file has raised: the all-staff list changes daily, and would keep the book in doubt for good.
     pub(super) fn take_record(self, errand: &RecordErrand, pages: Vec<RecordPage>) -> Result<()> {
+        if errand.new_group().is_some() {
+            // The record alone says which shelves the job wants next.
+            self.answer_job(errand, pages.clone())?;
+        }
+        self.answer_job(errand, pages)
+    }
+
+    fn answer_job(self, errand: &RecordErrand, pages: Vec<RecordPage>) -> Result<()> {
         let tx = self.0;
         let task = tx.jobs().task(errand.name)?.filter(|task| task.request.mailbox == errand.request.mailbox);
         let Some(mut task) = task else { return Ok(()) };
         let pages = match (&errand.request.op, &task.request.op) {
+            (_, Op::GetRecord(wanted)) if errand.new_group().is_some() => part_of_whole(*wanted, pages),
             (asked, wanted) if asked == wanted => pages,
             (Op::GetRecord(asked), Op::GetRecord(wanted)) => since(*asked, *wanted, pages),
             _ => Vec::new(),
@@ -91,7 +125,7 @@ impl Courier<'_> {
     ) -> Result<()> {
         let (tx, groups) = (self.0, self.0.groups());
         for answer in pages.split_inclusive(|page| page.end) {
-            let Some(held) = tx.incoming().mailbox(mailbox)?.and_then(|it| it.record) else { return Ok(()) };
+            let Some(held) = self.followed(mailbox)?.and_then(|it| it.record) else { return Ok(()) };
             let next = answer[0].record.as_ref().map(|record| record.id()).unwrap_or_default();
             let answer = since(asked, held, answer.to_vec());
             asked.id = next;
@@ -105,6 +139,18 @@ impl Courier<'_> {
         }
         Ok(())
     }
+}
+
+/// An answer to [`WHOLE`], as it would have been to `wanted`. It is empty if the device has a record by now.
+fn part_of_whole(wanted: Known, pages: Vec<RecordPage>) -> Vec<RecordPage> {
+    let first_answer = pages.split_inclusive(|page| page.end).next().filter(|_| wanted.id.number == 0);
+    let mut pages = first_answer.unwrap_or_default().to_vec();
+    for page in &mut pages {
+        page.slots.retain(|slot| slot.shelf >= SHELVES || wanted.shelves.contains(slot.shelf));
+    }
+    // Even an answer that was cut has the record.
+    pages.last_mut().into_iter().for_each(|page| page.end |= wanted.shelves == Shelves::default());
+    pages
 }
 
 /// An answer to `asked`, as it would have been to `held`. Another file may have brought a record since this was packed.

@@ -141,6 +141,13 @@ impl Groups<'_> {
         self.take_pages(key, known, None, pages)
     }
 
+    /// The mailboxes of the groups that the worker is in, and has yet to get the keys of.
+    pub(crate) fn keyless(self) -> Result<Vec<MailboxId>> {
+        let trackers = self.all()?.into_iter().map(|kept| kept.tracker);
+        let keyless = trackers.filter(|tracker| tracker.view.is_none() && tracker.holds_up_reading());
+        Ok(keyless.map(|tracker| tracker.entry.charter.mailbox).collect())
+    }
+
     /// Takes the receipt that came with the answer to an upload.
     pub fn take_receipt(self, key: &PublicKey, receipt: Receipt) -> Result<()> {
         self.step_in(key, |_, cx| cx.archive.take_receipt(Some(receipt)))

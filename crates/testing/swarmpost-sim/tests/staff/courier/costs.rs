@@ -80,3 +80,35 @@ fn carrying_fifty_default_files_takes_little_more_than_their_bytes_need() {
     let ratio = time_for_bytes(50, 8, swarmpost_radio::Profile::GEO.into());
     assert!(ratio <= 1.3, "{ratio}");
 }
+
+#[test]
+fn a_link_that_is_cut_every_half_minute_still_carries_everything() {
+    let (mut org, [amina, bosco, driver]) = Org::of(4672, 2);
+    let scan = file_of(&mut org.world, 400_000);
+    org.jot(amina, "Bosco", scan);
+    let packed = [amina, bosco].map(|worker| org.pack(worker, 2));
+    org.world.set_profile(driver, swarmpost_radio::Profile::GEO);
+    let (began, mut trip) = (org.world.time(), Trip::begin(&mut org.world, driver, &packed, Vec::new()));
+    while !trip.run(&mut org.world, Duration::from_secs(30)) {
+        assert!(org.world.time() < began + Duration::from_mins(10));
+        org.world.cut_links(driver);
+    }
+    println!("it took {:?}", org.world.time() - began);
+    let carried = trip.end(&mut org.world);
+    let [sender, reader] =
+        [(amina, &carried[0]), (bosco, &carried[1])].map(|(worker, file)| org.open(worker, file));
+    assert_eq!((sender.saved, reader.received, sender.unanswered + reader.unanswered), (1, 1, 0));
+}
+
+#[test]
+#[ignore = "it takes minutes; docs/performance.md has its figures"]
+fn carrying_fifty_default_files_on_a_fast_link_does_too() {
+    let link = LinkSpec {
+        up_kbit: 5000.0,
+        down_kbit: 20_000.0,
+        loss: 0.001,
+        ..swarmpost_radio::Profile::MOBILE.into()
+    };
+    let ratio = time_for_bytes(50, 8, link);
+    assert!(ratio <= 1.3, "{ratio}");
+}
