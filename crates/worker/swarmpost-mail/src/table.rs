@@ -116,12 +116,41 @@ impl<T: Serialize + DeserializeOwned> Table<T> {
         Ok(tx.db.people().count_under(&self.prefix())?)
     }
 
+    /// The first `limit` places after one, or from the start.
+    pub fn places_after(&self, tx: &Tx, place: Option<Place>, limit: u32) -> Result<Vec<Place>> {
+        let after = place.map(|place| self.key_at(place)).unwrap_or_default();
+        let keys = tx.db.people().keys_after(&self.prefix(), &after, limit)?;
+        Ok(keys.iter().filter_map(|key| key.last_chunk().copied().map(Place)).collect())
+    }
+
+    pub fn get_at(&self, tx: &Tx, place: Place) -> Result<Option<T>> {
+        Ok(tx.db.people().get(&self.key_at(place))?)
+    }
+
+    pub fn put_at(&self, tx: &Tx, place: Place, value: &T) -> Result<()> {
+        Ok(tx.db.people().put(&self.key_at(place), value)?)
+    }
+
+    fn key_at(&self, place: Place) -> Vec<u8> {
+        [&self.prefix()[..], &place.0].concat()
+    }
+
     fn key(&self, tx: &Tx, subject: &[u8]) -> Vec<u8> {
-        [&self.prefix()[..], &blind(tx, subject)].concat()
+        self.key_at(Place::of(tx, subject))
     }
 
     fn prefix(&self) -> Vec<u8> {
         [self.0 as u8].into_iter().chain(self.1.into_iter().flatten()).collect()
+    }
+}
+
+/// Where a subject's value is. All of a worker's stores agree on it, and it does not give the subject away.
+#[derive(Clone, Copy, Serialize, serde::Deserialize)]
+pub(crate) struct Place([u8; 16]);
+
+impl Place {
+    pub fn of(tx: &Tx, subject: &[u8]) -> Self {
+        Self(blind(tx, subject))
     }
 }
 

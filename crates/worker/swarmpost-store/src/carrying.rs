@@ -64,7 +64,19 @@ impl Carrying<'_> {
         self.0.column(sql, (name, limit))
     }
 
-    /// Takes such a name from another store.
+    /// The same for labels' names, each with its ID.
+    pub fn labels_after(&self, name: &[u8], limit: u32) -> Result<Vec<(MessageId, MessageId)>> {
+        let sql = "SELECT name, id FROM labels WHERE name > ? ORDER BY name LIMIT ?";
+        self.0.rows(sql, (name, limit), |found| Ok((MessageId(found.get(0)?), MessageId(found.get(1)?))))
+    }
+
+    /// Whether any conversation has an outgoing message with this ID.
+    pub fn has_outgoing(&self, id: MessageId) -> Result<bool> {
+        let sql = "SELECT row FROM messages INDEXED BY messages_by_id WHERE id = ? AND outgoing";
+        Ok(!self.0.column::<Row>(sql, [id.0])?.is_empty())
+    }
+
+    /// Takes a forgotten name from another store.
     pub fn add_forgotten(&self, name: &[u8; 20]) -> Result<()> {
         self.0.run("INSERT OR IGNORE INTO seen VALUES (?, NULL)", [name])
     }

@@ -41,7 +41,13 @@ impl People<'_> {
         sealed.into_iter().map(|sealed| self.0.unseal(sealed)).collect()
     }
 
-    /// Removes all of those.
+    /// The first `limit` keys that start with `prefix` and come after `key`.
+    pub fn keys_after(&self, prefix: &[u8], key: &[u8], limit: u32) -> Result<Vec<Vec<u8>>> {
+        let sql = "SELECT key FROM people WHERE key > ? AND key <= ? ORDER BY key LIMIT ?";
+        self.0.column(sql, (key.max(prefix), last_under(prefix), limit))
+    }
+
+    /// Removes all values whose keys start with `prefix`.
     pub fn remove_under(&self, prefix: &[u8]) -> Result<()> {
         self.0.run("DELETE FROM people WHERE key BETWEEN ? AND ?", (prefix, last_under(prefix)))
     }

@@ -13,7 +13,7 @@ use crate::letters::hooks::{Feature, FeatureState};
 use crate::letters::take::{Letter, Via};
 use crate::letters::{labels, sent, stored};
 use crate::social::{Doubt, InputError, Line};
-use crate::table::{self, Table};
+use crate::table::{self, Place, Table};
 use crate::{Entry, MessageRef, Result, Row, State, Tx};
 
 /// A correction fits one head, so its words are never held back as a file may be.
@@ -91,12 +91,7 @@ impl Subject {
     }
 
     fn add(&self, tx: &Tx, revision: Revision) -> Result<()> {
-        let mut all = self.all(tx)?;
-        if all.iter().any(|known| known.letter.id == revision.letter.id) {
-            return Ok(());
-        }
-        all.insert(all.partition_point(|known| *known < revision), revision);
-        REVISIONS.put(tx, &self.key(), &all)
+        tx.add_revision(Place::of(tx, &self.key()), revision)
     }
 
     fn row(&self, tx: &Tx, id: MessageId) -> Result<Option<Row>> {
@@ -337,6 +332,32 @@ impl Tx<'_> {
         let Some(revision) = self.successor(version)? else { return Ok(None) };
         let endorser = revision.letter.endorser(self, subject.first.author)?;
         Ok(Some(Carried { conversation: *conversation, first: subject.first, revision, endorser }))
+    }
+
+    /// The first `limit` places after one, of the messages that have revisions.
+    pub(crate) fn revised_after(&self, place: Option<Place>, limit: u32) -> Result<Vec<Place>> {
+        REVISIONS.places_after(self, place, limit)
+    }
+
+    /// The worker's own revisions of a message whose letters have been deleted. Without them a restored device would
+    /// take its first words for its last.
+    pub(crate) fn deleted_revisions(&self, place: Place) -> Result<Vec<Revision>> {
+        let mut deleted = Vec::new();
+        for revision in REVISIONS.get_at(self, place)?.unwrap_or_default() {
+            if revision.letter.is_own() && !self.db.carrying().has_outgoing(revision.letter.id)? {
+                deleted.push(revision);
+            }
+        }
+        Ok(deleted)
+    }
+
+    pub(crate) fn add_revision(&self, place: Place, revision: Revision) -> Result<()> {
+        let mut all = REVISIONS.get_at(self, place)?.unwrap_or_default();
+        if all.iter().any(|known| known.letter.id == revision.letter.id) {
+            return Ok(());
+        }
+        all.insert(all.partition_point(|known| *known < revision), revision);
+        REVISIONS.put_at(self, place, &all)
     }
 
     pub(crate) fn take_revision(

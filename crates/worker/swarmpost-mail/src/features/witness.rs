@@ -26,6 +26,10 @@ impl Witness {
         }
     }
 
+    pub fn is_own(self) -> bool {
+        self.saved_at.is_none()
+    }
+
     pub fn doubt(self, tx: &Tx, author: &Address) -> Result<Option<Doubt>> {
         self.saved_at.map_or(Ok(None), |saved| tx.staff().doubt(author, self.id, saved))
     }

@@ -214,6 +214,43 @@ fn a_feed_revises_by_its_label_however_often_it_repeats_and_whatever_it_has_dele
 }
 
 #[test]
+fn a_restored_feed_goes_on_revising_what_it_had_deleted() {
+    let restore = |device: &Device| {
+        let restored = author();
+        restored.take_backup_of(device);
+        restored
+    };
+    for label in ["alert", &"ab".repeat(16), &"x".repeat(200)] {
+        let (mut author, reader) = (author(), reader());
+        let alert = |tx: &Tx, words| {
+            tx.post_or_correct(&reader_key(), swarmpost_envelope::Packed::new(&Message::text(words))?, label)
+        };
+        for version in [0, 0, 1, 1, 0, 2] {
+            let row = author.with(|tx| alert(tx, WORDS[version]));
+            reader.get(&author.heads_sent());
+            assert_eq!(reader.current(), [WORDS[version]]);
+            author.with(|tx| tx.delete(row));
+            author = restore(&author);
+        }
+        let row = author.with(|tx| tx.withdraw_labelled(&reader_key(), label));
+        reader.get(&author.heads_sent());
+        assert_eq!((reader.lines().len(), reader.current()), (5, vec![]));
+        author.with(|tx| tx.delete(row));
+        assert!(matches!(restore(&author).input_error(|tx| alert(tx, WORDS[0])), InputError::Withdrawn));
+    }
+}
+
+#[test]
+fn a_correction_that_was_cancelled_does_not_stand_on_a_restored_device() {
+    let (author, restored) = (author(), author());
+    let row = author.with(|tx| tx.post(&reader_key(), Message::text(WORDS[0]), Some("alert")));
+    author.heads_sent();
+    author.with(|tx| tx.cancel(tx.correct(row, WORDS[1])?));
+    restored.take_backup_of(&author);
+    assert_eq!(restored.current(), [WORDS[0]]);
+}
+
+#[test]
 fn a_correction_lasts_no_longer_than_its_message_and_has_a_limit() {
     let (author, reader) = (author(), reader());
     author.with(|tx| tx.set_timer(&reader_key(), 60));

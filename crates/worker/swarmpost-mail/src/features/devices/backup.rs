@@ -19,6 +19,7 @@ use swarmpost_store::{Body, Phase, Record};
 use super::change::{self, Change, Changes};
 use super::{DeviceError, Devices};
 use crate::letters::stored;
+use crate::table::Place;
 use crate::{Error, Result, Row};
 
 /// How much of the file a step of reading is to be given, unless less is left.
@@ -73,6 +74,8 @@ pub struct BackupPlace {
 enum Stage {
     Messages(Row),
     Meanings(Vec<u8>),
+    Labels(Vec<u8>),
+    Revisions(Option<Place>),
     Forgotten(Vec<u8>),
     Done,
 }
@@ -356,7 +359,21 @@ impl Devices<'_> {
                         changes.push(&Change::Meant(*name, *meaning));
                     }
                 }
-                all.last().map_or(Stage::Forgotten(Vec::new()), |(name, _)| Stage::Meanings(name.into()))
+                all.last().map_or(Stage::Labels(Vec::new()), |(name, _)| Stage::Meanings(name.into()))
+            }
+            Stage::Labels(after) => {
+                let labels = tables.labels_after(after, ROWS_AT_ONCE)?;
+                let Some(&(last, _)) = labels.last() else { return Ok(Stage::Revisions(None)) };
+                changes.push(&Change::Labels(labels));
+                Stage::Labels(last.0.into())
+            }
+            Stage::Revisions(after) => {
+                let places = tx.revised_after(*after, ROWS_AT_ONCE)?;
+                for &place in &places {
+                    let deleted = unless_damaged(tx.deleted_revisions(place).map(Some))?.unwrap_or_default();
+                    deleted.into_iter().for_each(|it| changes.push(&Change::DeletedRevision(place, it)));
+                }
+                places.last().map_or(Stage::Forgotten(Vec::new()), |&last| Stage::Revisions(Some(last)))
             }
             Stage::Forgotten(after) => {
                 let names = tables.forgotten_after(after, ROWS_AT_ONCE)?;

@@ -18,6 +18,7 @@ use crate::groups::staff::Dated;
 use crate::letters::hooks::FeatureState;
 use crate::letters::outgoing::custody::{Checked, Kept};
 use crate::people::contacts::About;
+use crate::table::Place;
 use crate::{MessageRef, Result};
 
 /// New variants go at the end. A device passes over those that it cannot read.
@@ -67,6 +68,10 @@ pub(super) enum Change {
     Revision(revisions::Carried),
     /// A new feature needs no variant of its own.
     OfFeature(FeatureState),
+    /// Labels' keyed names, each with its ID, so that a message which has been deleted can still be revised.
+    Labels(Vec<(MessageId, MessageId)>),
+    /// A correction or withdrawal of the worker's own that has been deleted.
+    DeletedRevision(Place, revisions::Revision),
 }
 
 impl Change {
@@ -91,7 +96,10 @@ impl Change {
             Self::Message(it) | Self::Ahead(it) => {
                 it.timer.is_some_and(|it| it.is_running && it.ends_at <= now)
             }
-            other => matches!(other, Self::Forgotten(_) | Self::Meant(..)),
+            other => matches!(
+                other,
+                Self::Forgotten(_) | Self::Meant(..) | Self::Labels(_) | Self::DeletedRevision(..)
+            ),
         }
     }
 }
@@ -198,6 +206,10 @@ impl Devices<'_> {
             Change::Forgotten(names) => {
                 Ok(names.iter().try_for_each(|name| tx.db.carrying().add_forgotten(name))?)
             }
+            Change::Labels(labels) => labels.into_iter().try_for_each(|(name, id)| {
+                Ok(tx.db.seen().add_label(name, tx.db.seen().labelled(name)?.unwrap_or(id))?)
+            }),
+            Change::DeletedRevision(place, revision) => tx.add_revision(place, revision),
             Change::Meant(name, _) if tx.db.sent().get(&name)?.is_some() => Ok(()),
             Change::Meant(name, meaning) => {
                 Ok(tx.db.sent().put(&name, &Meaning { row: crate::Row(0), ..meaning })?)
