@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use swarmpost_base::limits::{BATCH_ITEMS_MAX, HEAD_BYTES_MAX, PART_BYTES_MAX, PARTS_MAX};
+use swarmpost_base::limits::{BATCH_ITEMS_MAX, HEAD_BYTES_MAX, MESSAGE_BYTES_MAX, PART_BYTES_MAX, PARTS_MAX};
 use swarmpost_base::padding::stored_len;
 use swarmpost_base::{Extra, MailboxId, MessageId, NodeId, WallTime, codec};
 
@@ -533,7 +533,7 @@ pub struct Page {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Room {
-    /// Over a tenth of the quota is free.
+    /// Over a tenth of the quota is free, and either the largest message would fit or over half is free.
     #[default]
     Enough,
     /// Large files may be refused.
@@ -557,8 +557,10 @@ impl Room {
 
     /// That of a mailbox against whose `quota` so many bytes count.
     pub fn of(held: u64, quota: u64) -> Self {
+        // With its seals and padding, a message can be a little larger than its limit.
+        let largest = (MESSAGE_BYTES_MAX + MESSAGE_BYTES_MAX / 16) as u64;
         match quota.saturating_sub(held) {
-            free if free > quota / 10 => Self::Enough,
+            free if free > (quota / 10).max(largest.min(quota / 2)) => Self::Enough,
             free if free > Self::SHORT_BYTES_MAX => Self::Little,
             _ if held + Self::ANSWER_BYTES_MAX <= quota.saturating_add(Self::reserve(quota)) => {
                 Self::OnlyShort
@@ -678,6 +680,17 @@ impl From<RecordError> for Refusal {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_owner_is_warned_before_any_file_of_up_to_half_the_quota_is_refused() {
+        for quota in [3_000_000, 60_000_000, 200_000_000, 4_000_000_000] {
+            let file = (MESSAGE_BYTES_MAX as u64 + 100_000).min(quota / 2);
+            assert_eq!(
+                [Room::of(quota / 3, quota), Room::of(quota - file + 1, quota)],
+                [Room::Enough, Room::Little]
+            );
+        }
+    }
 
     #[test]
     fn a_page_comes_back_whole_from_its_unmarked_form_unless_that_is_cut_short() {

@@ -28,7 +28,9 @@ pub fn describe_room(room: Room) -> Option<String> {
         Room::OnlyShort => "full, and takes only short messages for a while",
         Room::Exhausted => "full, and refuses all mail but answers to roll calls",
     };
-    Some(format!("your mailbox is {state}. Run `swarmpost sync`, and then `swarmpost drop`"))
+    Some(format!(
+        "your mailbox is {state}. Run `swarmpost sync`, and then `swarmpost drop`. If that does not help, ask the operator for more room"
+    ))
 }
 
 /// Says each thing once, however often it is asked to look.

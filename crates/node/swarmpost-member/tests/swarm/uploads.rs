@@ -64,7 +64,7 @@ fn dropped_files_fill_twice_the_quota_until_they_expire_and_keep_no_text_out() {
         fleet.run_for(10 * SECOND);
         assert!(refused(&mut fleet, newcomers[0]), "after a restart");
     }
-    assert_eq!(fleet.pages(newcomers[0], &ada, ada.fetch()).unwrap()[0].room, Room::Enough);
+    assert_eq!(fleet.pages(newcomers[0], &ada, ada.fetch()).unwrap()[0].room, Room::Little);
     fleet.change(|_, roster| roster.policy.mailbox_bytes_max = 8 * 4096);
     fleet.run_for(SECOND);
     assert_eq!(fleet.pages(newcomers[0], &ada, ada.fetch()).unwrap()[0].room, Room::OnlyShort);
