@@ -28,6 +28,8 @@ const CHANCE: Duration = Duration::from_millis(500);
 const VERY_LONG_TRIP: Duration = Duration::from_millis(2500);
 /// One unanswered probe may only have been lost.
 const PROBES_BEFORE_KNOCK: u32 = 2;
+/// How long a link has to be heard again after a late answer to that knock.
+const LATE_KNOCK_GRACE: Duration = Duration::from_millis(250);
 /// If the handshake was slow only for a lost packet, the rest of its repeat has come by then.
 const SETTLING: Duration = Duration::from_millis(600);
 /// One before the line and one after it, and one more if the guard has restarted meanwhile.
@@ -174,7 +176,15 @@ impl Running {
             link.unanswered_probes == PROBES_BEFORE_KNOCK && link.has_spoken && link.was_in_transfer()
         })?;
         let (Dial { sockets, meter, .. }, packet) = (self.dial.aside(), lock(&self.dial.random).random());
-        Some(Box::pin(knock(sockets, meter, guard.into(), Some(packet))))
+        let late_at = Instant::now() + 2 * link.rtt?;
+        Some(Box::pin(async move {
+            let is_there = knock(sockets, meter, guard.into(), Some(packet)).await;
+            // A guard that has stood still answers the knock and the link together, in either order.
+            if Instant::now() > late_at {
+                tokio::time::sleep(LATE_KNOCK_GRACE).await;
+            }
+            is_there
+        }))
     }
 }
 

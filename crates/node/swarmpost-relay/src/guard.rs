@@ -17,6 +17,7 @@ use swarmpost_wire::peer::{Back, Forward, Reach};
 use crate::circuits::{Leg, forward, legs_with};
 use crate::habit::Habit;
 use crate::lines::{Lines, Rank};
+use crate::running_time::RunningTime;
 use crate::throttle::Throttle;
 use crate::{flow::Flow, links::Allowance, neighbours::Neighbours, peers::Peers, spare_timer::SpareTimer};
 use asking::Asking;
@@ -43,6 +44,8 @@ pub struct Guard {
     branches: Branches,
     lines: Lines,
     pub throttle: Throttle,
+    /// The clock of the next two.
+    pub running: RunningTime,
     neighbours: Neighbours,
     spare_timer: SpareTimer,
     /// A crowd earns its spares before it needs them, so this goes below zero, by one for each recent onion at most.
@@ -72,6 +75,7 @@ struct Load {
 struct Attempt {
     stream: StreamKey,
     route: u8,
+    /// In running time.
     sent_at: Moment,
     /// Its place among all that went to its middle.
     place: u64,
@@ -157,13 +161,9 @@ impl Guard {
         if let Some(Stream::Asking(asking)) = self.streams.get_mut(&key) {
             self.spare_timer.observe(
                 asking.payload.len(),
-                (cx.now.moment - sent_at).saturating_sub(peers.round_trip(leg.0)),
+                (self.running.at(cx.now.moment) - sent_at).saturating_sub(peers.round_trip(leg.0)),
             );
             asking.legs.retain(|&other| other != leg);
-            asking
-                .left
-                .into_iter()
-                .for_each(|(_, number)| self.neighbours.note_answer(cx.now.moment, number));
             self.spare_debt = (self.spare_debt - 1).max(-self.neighbours.count().cast_signed());
             peers.note_reply(leg.0, place);
             let flow = Flow::new(leg, OnionName::of(&asking.payload));
@@ -323,7 +323,10 @@ impl Guard {
             Stream::Asking(asking) => {
                 self.timers.remove(&(asking.timer, key));
                 asking.ticket.into_iter().for_each(|ticket| self.lines.leave(ticket));
-                asking.left.into_iter().for_each(|(_, number)| self.throttle.note_end(number));
+                if let Some((_, number)) = asking.left {
+                    self.throttle.note_end(number);
+                    self.neighbours.note_end(self.running.at(cx.now.moment), number);
+                }
                 self.unanswered_bytes -= asking.payload.len();
                 self.loads.entry(key.0).and_modify(|load| {
                     load.unanswered -= 1;

@@ -28,7 +28,7 @@ pub struct Neighbours {
 struct Departure {
     link: LinkId,
     at: Moment,
-    answered_after: Option<Duration>,
+    ended_after: Option<Duration>,
 }
 
 impl Neighbours {
@@ -37,7 +37,7 @@ impl Neighbours {
         while self.recent.pop_front_if(|old| now - old.at > PATIENCE + NEAR).is_some() {
             self.forgotten += 1;
         }
-        self.recent.push_back(Departure { link, at: now, answered_after: None });
+        self.recent.push_back(Departure { link, at: now, ended_after: None });
         self.forgotten + self.recent.len() - 1
     }
 
@@ -46,9 +46,10 @@ impl Neighbours {
         self.recent.len()
     }
 
-    pub fn note_answer(&mut self, now: Moment, number: usize) {
+    /// It has been answered, or given up. One that nobody waits for any more must not seem slow for good.
+    pub fn note_end(&mut self, now: Moment, number: usize) {
         if let Some(onion) = number.checked_sub(self.forgotten).and_then(|place| self.recent.get_mut(place)) {
-            onion.answered_after = Some(now - onion.at);
+            onion.ended_after = Some(now - onion.at);
         }
     }
 
@@ -59,7 +60,7 @@ impl Neighbours {
         let near =
             self.recent.range(..place).rev().take(NEIGHBOURS).filter(|other| left_at - other.at <= NEAR);
         let as_slow = |other: &&Departure| {
-            other.answered_after.is_none_or(|took| took >= SLOW && now - left_at < 2 * took)
+            other.ended_after.is_none_or(|took| took >= SLOW && now - left_at < 2 * took)
         };
         let slow = Vec::from_iter(near.clone().filter(as_slow).map(|other| other.link));
         now - left_at < PATIENCE

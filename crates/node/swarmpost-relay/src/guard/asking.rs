@@ -165,7 +165,7 @@ impl Guard {
         let now = cx.now.moment;
         // A middle that says nothing at all may have died, and then the spare is needed however slow the rest is.
         let is_heard = asking.legs.iter().any(|&(middle, _)| peers.has_spoken_since(middle, left_at));
-        if (is_heard || asking.untried.is_empty()) && self.neighbours.excuse(now, number) {
+        if (is_heard || asking.untried.is_empty()) && self.neighbours.excuse(self.running.at(now), number) {
             let age = (now - left_at).max(REVIEW_AFTER);
             if asking.tell_at <= now {
                 let gap = age.min(REVIEW_GAP_MAX);
@@ -210,10 +210,11 @@ impl Guard {
             peers.expect(middle, now);
             let is_hedge = asking.legs.len() > 1;
             forward(cx, leg, Forward::Open { header, payload: asking.payload.clone(), is_hedge });
-            let number = asking.left.is_none().then(|| self.neighbours.note_departure(now, key.0));
+            let sent_at = self.running.at(now);
+            let number = asking.left.is_none().then(|| self.neighbours.note_departure(sent_at, key.0));
             let is_timed = number.is_some_and(|number| self.throttle.note_departure(now, number));
             let place = peers.note_onion(cx, middle, work(asking.payload.len()), is_timed);
-            self.legs.insert(leg, Attempt { stream: key, route, sent_at: now, place });
+            self.legs.insert(leg, Attempt { stream: key, route, sent_at, place });
             let late_after = peers.round_trip(middle) + self.spare_timer.wait(asking.payload.len());
             if !asking.untried.is_empty() {
                 wait = late_after;

@@ -9,6 +9,7 @@ mod resuming;
 mod returns;
 mod sites;
 mod stalls;
+mod standstills;
 
 use std::collections::{BTreeMap, BTreeSet};
 
