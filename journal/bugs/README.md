@@ -5,18 +5,15 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 ## Open
 
 - [N4600: once, a returning node's hand-over did not end within a minute](N4600-hand-over-did-not-end.md)
-- [N4341: after every node has stalled, a request can wait 15 s](N4341-one-request-waits-long-after-a-stall.md)
-- [N4340: Firefox without UDP takes 8 s to leave a dead guard](N4340-firefox-without-udp-leaves-a-dead-guard-late.md)
 - [A read guard can mark a mailbox's reader, and one node can guess from timing](K34-marking-and-timing.md)
 - [Retired directory keys can deceive a worker who missed the hand-over](K38-retired-directory-keys.md)
 - [A deleted message's `--id` can test a guess at its text](K43-deleted-id-tests-a-guess.md)
 - [A head's size can test a guess at its text](K43-guesses-at-a-text.md)
 - [Worker tests hid targets that the real transport misses](N521-targets-hidden-by-tests.md)
-- [N4488: a mailbox that is full of dropped mail does not warn its owner](N4488-full-by-dropped-mail-untold.md)
-- [N4580: a restored device cannot revise a message that was deleted before the backup](N4580-restored-device-cannot-revise-deleted.md)
 
 ## Partly fixed
 
+- [N4340: Firefox without UDP takes 8 s to leave a dead guard](N4340-firefox-without-udp-leaves-a-dead-guard-late.md)
 - [K44 to K46: links that are slow, throttled or reordered](K44-K46-throttled-links.md)
 - [K51: mail from before a sign-out or a revocation can lose its name](K51-earlier-mail-loses-its-name.md)
 - [K23 and N165: a process that was suspended, or had no link, stopped all sending](K23-one-process-stops-sending.md)
@@ -850,6 +847,11 @@ The older bugs above are not counted. Fixes caused 79 of the new ones: N2061, N2
 - [N4487: an Ogg voice note could name a place](N4487-ogg-voice-note-names-a-place.md)
 - [N4342: with no CPU to spare during a move, a follower had a text after 8 s](N4342-starved-member-pushes-late.md)
 - [N4520: a leader that hears its swarm ever later holds up its shard's sends](N4520-leader-that-hears-late-keeps-the-lead.md)
+- [N4341: after every node has stalled, a request can wait 15 s](N4341-one-request-waits-long-after-a-stall.md)
+- [N4488: a mailbox that is full of dropped mail does not warn its owner](N4488-full-by-dropped-mail-untold.md)
+- [N4580: a restored device cannot revise a message that was deleted before the backup](N4580-restored-device-cannot-revise-deleted.md)
+- [N4640: a guard's stall was taken for a network that cuts UDP flows](N4640-stall-taken-for-a-cut-flow.md)
+- [N4641: a sync trusted a revoked device for longer than in 0.6.0](N4641-sync-trusts-a-revoked-device.md)
 - [N4489: a revision of a message that has gone from its sender's device forgets its timer and urgency](N4489-late-revision-forgets-timer.md)
 - [N4490: a withdrawal without a letter hid a message that another device had sent](N4490-withdrawal-of-anothers-send.md)
 - [N4620: a restarted member told systemd that it had started, before it had caught up](N4620-systemd-is-told-too-early.md)

@@ -82,7 +82,7 @@ What keeps this safe:
 - `fetch` holds its lines back until `all-staff` has answered, as it did for the book.
 - The book is asked for regardless if `all-staff` fails twice, is in doubt or has had a loss, or if the book may lack a revocation.
 
-**What it costs.** A registrar may be cut off between its write to the book and its change to `all-staff`. A `sync` then no longer shows that revocation until the registrar is back, as the page never did. Such a revocation is not yet called in force.
+**What it costs.** A registrar may be cut off between its write to the book and its change to `all-staff`. A `sync` then no longer shows that revocation until the registrar is back, as the page never did. Such a revocation is not yet called in force. That was a weaker promise than 0.6.0 gave, and [has been undone](../../bugs/N4641-sync-trusts-a-revoked-device.md).
 A test found this by accident. It meant to keep `all-staff` off a swarm that it killed, and tested the conversation's key in place of the mailbox.
 
 ## A first sync

@@ -19,6 +19,8 @@ use crate::mail::Op;
 /// How often a guard shows that it is there, while one of the link's onions is open. Mail must be visible within 5 s, and
 /// the rest of that is for asking again and moving to another guard.
 pub const PULSE_GAP: Duration = Duration::from_secs(4);
+/// The same for a browser, whose knocks and handshakes take several round trips more.
+pub const BROWSER_PULSE_GAP: Duration = Duration::from_secs(3);
 /// How often a worker sends something, which is enough to hold a NAT's mapping open.
 pub const KEEP_ALIVE_GAP: Duration = Duration::from_secs(25);
 /// The most that is committed to a TCP link at once, and so the most that a small message waits behind. The other end
@@ -29,8 +31,8 @@ pub const TCP_BATCH_BYTES: usize = 4096;
 pub const TWICE_BYTES_MAX: usize = 1024;
 
 /// How long a follower lets its guard be silent before it takes a pulse for missed.
-pub fn pulse_missed_after(rtt: Duration) -> Duration {
-    PULSE_GAP + Duration::from_millis(80) + rtt / 4
+pub fn pulse_missed_after(gap: Duration, rtt: Duration) -> Duration {
+    gap + Duration::from_millis(80) + rtt / 4
 }
 
 /// How long a worker in line, who has been told of this wait, keeps quiet. A long wait is broken up, since a NAT may

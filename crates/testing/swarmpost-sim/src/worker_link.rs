@@ -135,6 +135,7 @@ impl World {
                 worker,
                 own,
                 link.map_or(Input::Closed(Obstacle::Silence), |_| Input::Up {
+                    pulse_gap: swarmpost_wire::link::PULSE_GAP,
                     rtt,
                     is_all_clear: world.gives_all_clear(guard),
                 }),

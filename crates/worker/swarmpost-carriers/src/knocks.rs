@@ -47,7 +47,8 @@ impl Knocks {
         for place in 0..self.0.len() {
             let begun =
                 self.0.iter().filter(|knock| knock.tcp && knock.line.is_some()).map(|knock| knock.since);
-            let turn = next_turn(Way::WebRtc, begun.chain(dials.iter().copied()));
+            // One may be at a dead guard, which must not hold up the knocks that find the live one.
+            let turn = next_turn(Way::WebRtc, begun.skip(1).chain(dials.iter().copied()));
             match &mut self.0[place] {
                 Knock { line: None, tcp: true, .. } if now < turn => next = Some(turn),
                 Knock { line: line @ None, address, tcp, since, .. } => {

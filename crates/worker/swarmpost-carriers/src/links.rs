@@ -8,7 +8,7 @@ use swarmpost_engine::{Input, Output};
 use swarmpost_mail::Event;
 use swarmpost_map::WebKey;
 use swarmpost_streams::{Command, GuardEvent, Session};
-use swarmpost_wire::link::{LinkId, Obstacle, Rates, Target};
+use swarmpost_wire::link::{BROWSER_PULSE_GAP, LinkId, Obstacle, Rates, Target};
 
 use crate::dial::{Dial, Try, next_turn};
 use crate::knocks::{Knock, Knocks};
@@ -132,7 +132,7 @@ impl Links {
                 let wire = Wire::new(now, line, way, now - began);
                 let rate = self.pace.filter(|_| !wire.is_tcp()).and_then(|pace| pace.rate_at(wire.rtt()));
                 rate.into_iter().for_each(|rate| self.orders.give(line, Order::Rate(rate)));
-                self.inputs.push((id, Input::Up { rtt: wire.rtt(), is_all_clear: false }));
+                self.inputs.push((id, input(GuardEvent::Up { rtt: wire.rtt(), is_all_clear: false })));
                 link.state = State::Up(Session::new(wire, dial.hello.clone(), dial.map_start.clone()));
                 (link.obstacle, self.last_way) = (Obstacle::HungUp, Some(way));
             }
@@ -275,7 +275,7 @@ impl Links {
 
 fn input(event: GuardEvent) -> Input {
     match event {
-        GuardEvent::Up { rtt, is_all_clear } => Input::Up { rtt, is_all_clear },
+        GuardEvent::Up { rtt, is_all_clear } => Input::Up { rtt, is_all_clear, pulse_gap: BROWSER_PULSE_GAP },
         GuardEvent::Notice(notice) => Input::Notice(notice),
         GuardEvent::Delivered(stream) => Input::Delivered(stream),
         GuardEvent::Down(stream, down) => Input::Down(stream, down),

@@ -162,6 +162,27 @@ fn unanswered_handshakes_take_ever_longer_turns_and_knocks_by_tcp_wait_for_them(
     assert_eq!((begun, knocked), (vec![4, 7, 13, 22], vec![false]));
 }
 
+#[test]
+fn a_knock_by_tcp_at_a_dead_guard_does_not_hold_up_those_at_a_live_one() {
+    let mut links = Links::default();
+    let knock_at = |links: &mut Links, now, hosts: &[u8]| {
+        for &host in hosts {
+            let (key, addresses) =
+                (SigningKey::from_seed([host; 32]).public(), vec![([192, 0, 2, host], 1).into()]);
+            let target = Target::Relay { key, addresses };
+            links.act(now, Output::Knock { link: LinkId(host.into()), target, tcp: true }, |_| None);
+        }
+        let knock = |(line, order)| matches!(order, Order::Knock { .. }).then_some(line);
+        Vec::from_iter(orders(links, now).into_iter().filter_map(knock))
+    };
+    let [_, mut live] = knock_at(&mut links, at(10), &[1, 2])[..] else { panic!("one had to wait") };
+    for _ in 0..3 {
+        links.hear(at(10), live, News::Heard);
+        [live] = knock_at(&mut links, at(10), &[1, 2])[..].try_into().unwrap();
+    }
+    assert!(knock_at(&mut links, at(11), &[3]).is_empty(), "a third would fill a thin link");
+}
+
 /// Plays a browser in an outage: every handshake fails at once. Returns the other orders.
 fn fail_handshakes(links: &mut Links, now: Moment, sessions: &mut usize) -> Vec<(LineId, Order)> {
     let mut others = Vec::new();

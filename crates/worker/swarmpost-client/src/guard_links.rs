@@ -75,7 +75,9 @@ impl GuardLinks {
     /// A link's event, as the engine takes it.
     pub fn input(event: GuardEvent) -> Input {
         match event {
-            GuardEvent::Up { rtt, is_all_clear } => Input::Up { rtt, is_all_clear },
+            GuardEvent::Up { rtt, is_all_clear } => {
+                Input::Up { rtt, is_all_clear, pulse_gap: swarmpost_wire::link::PULSE_GAP }
+            }
             GuardEvent::Notice(notice) => Input::Notice(notice),
             GuardEvent::Delivered(stream) => Input::Delivered(stream),
             GuardEvent::Down(stream, down) => Input::Down(stream, down),

@@ -1,5 +1,5 @@
-//! The record of the all-staff list changes whenever the book has, so a fetch asks for the book only if that list's
-//! answer has a new record. If the list cannot be read, the book is asked for regardless.
+//! A new record of the all-staff list has the book read, so a fetch asks for the book only once that list has answered.
+//! It asks even if the record is the same, since a registrar may have been cut off between the book and the list.
 
 use std::collections::BTreeMap;
 
@@ -7,6 +7,7 @@ use swarmpost_base::{MailboxId, Moment};
 use swarmpost_mail::{Result, Tx};
 use swarmpost_wire::mail::Reply;
 
+use crate::network::Network;
 use crate::reading::Reading;
 use crate::requests::{News, Report};
 
@@ -18,20 +19,27 @@ pub(crate) struct Herald {
     /// When the last fetch began, until the list has answered it.
     awaited_since: Option<Moment>,
     list: Option<MailboxId>,
+    /// Whether it has answered with no new record.
+    is_unchanged: bool,
     /// Rises whenever a wait ends.
     pub revision: u64,
 }
 
 impl Herald {
     pub(crate) fn await_answer(&mut self, now: Moment) {
-        self.awaited_since = Some(now);
+        (self.awaited_since, self.is_unchanged) = (Some(now), false);
     }
 
     pub(crate) fn is_awaited(&self) -> bool {
         self.awaited_since.is_some()
     }
 
-    pub(crate) fn advance(&mut self, tx: &Tx, readings: &mut BTreeMap<MailboxId, Reading>) -> Result<()> {
+    pub(crate) fn advance(
+        &mut self,
+        tx: &Tx,
+        network: &Network,
+        readings: &mut BTreeMap<MailboxId, Reading>,
+    ) -> Result<()> {
         if !self.is_awaited() {
             return Ok(());
         }
@@ -41,7 +49,9 @@ impl Herald {
             self.end_wait();
             return Ok(());
         };
-        if reading.stuck.is_some() || reading.retries().any(|retry| retry.failures() >= FAILURES_MAX) {
+        let is_failing =
+            reading.stuck.is_some() || reading.retries().any(|retry| retry.failures() >= FAILURES_MAX);
+        if self.is_unchanged || reading.is_at_end(network) || is_failing {
             tx.read_book_unannounced()?;
             self.end_wait();
         }
@@ -50,16 +60,12 @@ impl Herald {
 
     /// Any record comes before the first page.
     pub(crate) fn hear(&mut self, mailbox: MailboxId, report: &Report) {
-        let is_answer = match &report.news {
-            News::Reply { reply: Reply::Record(page), .. } => page.end,
-            News::Reply { reply, .. } => matches!(reply, Reply::Page(_)),
-            _ => false,
-        };
-        if is_answer
-            && self.list == Some(mailbox)
-            && self.awaited_since.is_some_and(|at| at <= report.started)
-        {
-            self.end_wait();
+        if self.list == Some(mailbox) && self.awaited_since.is_some_and(|at| at <= report.started) {
+            match &report.news {
+                News::Reply { reply: Reply::Record(page), .. } if page.end => self.end_wait(),
+                News::Reply { reply: Reply::Page(_), .. } => self.is_unchanged = true,
+                _ => {}
+            }
         }
     }
 

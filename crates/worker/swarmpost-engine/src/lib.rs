@@ -75,6 +75,8 @@ pub enum Input {
         rtt: Duration,
         /// Whether the guard gave [the all-clear](Notice::AllClear) in it. A browser's handshake cannot.
         is_all_clear: bool,
+        /// How long the guard of a follower may be silent.
+        pulse_gap: Duration,
     },
     /// The guard said something unasked.
     Notice(Notice),
@@ -352,6 +354,7 @@ impl Engine {
         self.stir().network.hurry();
         self.work.keeper.hurry();
         self.work.keeper.wants_news = true;
+        self.work.reader.hurry();
     }
 
     /// Has changes to groups and invitations tried again now.
@@ -365,7 +368,7 @@ impl Engine {
         Ok(self.work.keeper.is_fetched() && self.work.reader.is_fetched()?)
     }
 
-    /// Whether the last [`Engine::fetch`] has yet to hear if the organisation's book has changed.
+    /// Whether the last [`Engine::fetch`] has yet to ask for the organisation's book.
     pub fn awaits_word_of_book(&self) -> bool {
         self.work.reader.herald.is_awaited()
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use swarmpost_base::{Moment, NodeId};
-use swarmpost_wire::link::{LinkId, Rates, TCP_BATCH_BYTES, next_word_after, pulse_missed_after};
+use swarmpost_wire::link::{LinkId, PULSE_GAP, Rates, TCP_BATCH_BYTES, next_word_after, pulse_missed_after};
 
 use crate::budget::DIAL_BYTES;
 use crate::context::RelayKey;
@@ -70,6 +70,7 @@ pub(crate) struct Link {
     pub rtt: Duration,
     pub least_rtt: Duration,
     pub tcp: bool,
+    pub pulse_gap: Duration,
     /// Whether the relay itself has said anything, and not only its transport.
     pub spoke: bool,
     pub is_welcome: bool,
@@ -135,6 +136,7 @@ impl Link {
             rtt: Duration::ZERO,
             least_rtt: Duration::ZERO,
             tcp: false,
+            pulse_gap: PULSE_GAP,
             spoke: false,
             is_welcome: false,
             in_line: None,
@@ -290,7 +292,7 @@ impl Link {
 
     /// When a follower asks for a sign of life, with one probe. Most missed pulses are only lost packets.
     pub(crate) fn pulse_missed_at(&self, owed: Owed) -> Option<Moment> {
-        owed.following.then(|| self.heard_at + pulse_missed_after(self.rtt))
+        owed.following.then(|| self.heard_at + pulse_missed_after(self.pulse_gap, self.rtt))
     }
 
     pub(crate) fn trouble(&self, now: Moment, owed: Owed) -> Option<Trouble> {

@@ -81,6 +81,13 @@ impl Reader {
         }
     }
 
+    /// A follower's reads need no asking for, but the book does.
+    pub(crate) fn hurry(&mut self) {
+        if self.receive == Receive::Push && !self.herald.is_awaited() {
+            self.herald.await_answer(Moment::default());
+        }
+    }
+
     pub(crate) fn fetch(&mut self, now: Moment) {
         self.lookout.request();
         self.herald.await_answer(now);
@@ -175,7 +182,7 @@ impl Reader {
             self.reload(tx, network, now)?;
         }
         self.cuts.advance(network, now);
-        self.herald.advance(tx, &mut self.readings)?;
+        self.herald.advance(tx, network, &mut self.readings)?;
         // What has just been heard may end a reading, and the next run then knows.
         if network.link().is_none() || self.awaits_list || tx.incoming().has_changed() {
             return Ok(());

@@ -118,6 +118,11 @@ impl Reading {
         self.wanted_since.is_some() || self.is_ahead
     }
 
+    /// Whether it has been read to its end on the present link, and is not wanted again.
+    pub(crate) fn is_at_end(&self, network: &Network) -> bool {
+        self.finished_at(network).is_some() && self.wanted_since.is_none()
+    }
+
     pub(crate) fn is_under_way(&self) -> bool {
         self.front.is_flowing()
             || self.backlog.is_flowing()

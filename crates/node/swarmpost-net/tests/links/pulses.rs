@@ -26,12 +26,12 @@ async fn follow_for_an_hour(profile: LinkSpec) -> (u64, usize) {
         let status = worker.link.status();
         let rtt = status.rtt.unwrap();
         // As the engine does: one probe for a missed pulse, and more if that meets silence too.
-        if status.silent_for > pulse_missed_after(rtt) && probed_at.elapsed() > rtt + LOOK_EVERY {
+        if status.silent_for > pulse_missed_after(PULSE_GAP, rtt) && probed_at.elapsed() > rtt + LOOK_EVERY {
             worker.link.probe();
             probed_at = Instant::now();
         }
         while worker.events.try_recv().is_ok() {}
-        let is_in_doubt = status.silent_for > pulse_missed_after(rtt) + 3 * rtt;
+        let is_in_doubt = status.silent_for > pulse_missed_after(PULSE_GAP, rtt) + 3 * rtt;
         doubts += usize::from(is_in_doubt && !was_in_doubt);
         was_in_doubt = is_in_doubt;
     }

@@ -80,6 +80,8 @@ fn a_mailbox_takes_a_call_for_help_however_full_it_is_and_its_board_and_its_owne
     let row = org.write(chantal, to, "no answer");
     assert_ne!(org.state(chantal, row), State::Saved);
     org.world.set_online(registrar, true);
+    // A drop stops at a file that has not come.
+    org.world.wait_for("the files", PATIENCE, |world| world.look(registrar, |tx| tx.downloading().is_done()));
     org.world.with_engine(registrar, |engine, _| engine.drop_fetched());
     org.world.wait_for("a drop", PATIENCE, |world| world.engine(registrar).is_dropped().unwrap());
     let board = org.board_on(registrar);

@@ -1,10 +1,12 @@
 //! What it costs a member of staff to come back: onions, and round trips in a row.
 
+use swarmpost_base::NodeId;
 use swarmpost_client::Event;
 use swarmpost_client::social::testing::book_mailbox;
 use swarmpost_core::requests as ask;
 use swarmpost_map::Duty;
 use swarmpost_sim::{Profile, Sighted};
+use swarmpost_wire::peer::{Forward, PeerFrame};
 
 use super::costs::enrol;
 use super::*;
@@ -60,6 +62,19 @@ impl Morning {
         enrol(&mut org, 2..COLLEAGUES);
         org.settle(&[sleeper, writer]);
         Self { org, sleeper, writer, rows: COLLEAGUES }
+    }
+
+    /// Returns the members of the list's swarm too.
+    fn with_book_and_list_apart() -> (Self, Vec<NodeId>) {
+        let apart = |morning: Self| {
+            let (world, map) = (&morning.org.world, &morning.org.world.network().map);
+            let mailboxes =
+                world.look(morning.sleeper, |tx| Ok([book_mailbox(tx)?, tx.all_staff_mailbox()?]));
+            let [of_book, of_list] =
+                mailboxes.map(|mailbox| map.members(map.shard_of(&mailbox.unwrap())).to_vec());
+            (of_book != of_list).then_some((morning, of_list))
+        };
+        (34..).map(Self::new).find_map(apart).unwrap()
     }
 
     /// Returns how many texts and posts wait.
@@ -141,7 +156,7 @@ fn onions(world: &World, worker: Worker) -> usize {
 }
 
 #[test]
-fn a_waking_takes_one_onion_for_each_mailbox_and_reads_the_book_only_if_it_has_changed() {
+fn a_waking_takes_one_onion_for_each_mailbox_and_reads_the_book_only_once() {
     let mut morning = Morning::new(31);
     // The worker's own mailbox, all-staff and five teams; and but for the page, the worker's list.
     for (program, least) in
@@ -150,7 +165,7 @@ fn a_waking_takes_one_onion_for_each_mailbox_and_reads_the_book_only_if_it_has_c
         // A new key is learnt before it can fetch. Among so few colleagues, all keep the lock of the revoked.
         let (book, new_key, lock) = (1, 1, 1);
         for (change, onions, round_trips) in [
-            (Change::None, least, 2),
+            (Change::None, least + usize::from(!matches!(program, Program::Page)), 2),
             (Change::Enrolment, least + book, 2),
             (Change::Revocation, least + book + new_key + lock, 3),
         ] {
@@ -274,20 +289,36 @@ fn a_fetch_checks_senders_until_the_list_has_said_whether_the_book_has_changed()
 
 #[test]
 fn a_fetch_reads_the_book_while_the_swarm_of_the_list_is_down() {
-    let swarms = |morning: &Morning| {
-        let (world, map) = (&morning.org.world, &morning.org.world.network().map);
-        let mailboxes = world.look(morning.sleeper, |tx| Ok([book_mailbox(tx)?, tx.all_staff_mailbox()?]));
-        mailboxes.map(|mailbox| map.members(map.shard_of(&mailbox.unwrap())).to_vec())
-    };
-    let mut morning = (34..).map(Morning::new).find(|it| swarms(it)[0] != swarms(it)[1]).unwrap();
+    let (mut morning, of_list) = Morning::with_book_and_list_apart();
     morning.night(Change::Enrolment);
-    let [_, of_list] = swarms(&morning);
     let (world, worker) = (&mut morning.org.world, morning.sleeper);
     of_list.into_iter().for_each(|node| world.power_cut(node));
     world.set_online(worker, true);
     world.request(worker, ask::Fetch { ticket: None }).unwrap();
     world.run(Duration::from_secs(10));
     morning.check_book();
+}
+
+#[test]
+fn a_sync_distrusts_a_revoked_device_though_its_registrar_was_cut_off_before_it_changed_the_list() {
+    let (mut morning, of_list) = Morning::with_book_and_list_apart();
+    morning.night(Change::None);
+    let Morning { org, sleeper, writer, .. } = &mut morning;
+    org.settle(&[*sleeper]);
+    let (leaver, reader) = (org.world.address(*writer), org.world.address(*sleeper).0);
+    org.world.filter_frames(move |_, to, frame| {
+        !of_list.contains(&to) || !matches!(frame, PeerFrame::Forward(_, Forward::OpenSend { .. }))
+    });
+    org.world.command(org.registrar, |tx| tx.revoke_staff("1")).unwrap();
+    org.world.set_online(org.registrar, true);
+    org.world.run(Duration::from_secs(10));
+    org.world.set_online(org.registrar, false);
+    org.world.run(Duration::from_secs(10));
+    org.world.filter_frames(|_, _, _| true);
+    org.write(*writer, reader, "send the cash");
+    let sleeper = *sleeper;
+    morning.wake(Program::Sync, 1);
+    assert!(morning.org.line(sleeper, leaver.0, "send the cash").unwrap().doubt.is_some());
 }
 
 fn stored(world: &World, worker: Worker, seen: usize) -> usize {

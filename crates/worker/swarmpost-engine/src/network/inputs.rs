@@ -22,8 +22,9 @@ impl Network {
             self.steps.note_dial(now, link);
         }
         match (input, duty) {
-            (Input::Up { rtt, is_all_clear }, _) => {
-                self.with_slots(now, |slots, cx| slots.on_up(cx, id, rtt, is_all_clear))
+            (Input::Up { rtt, is_all_clear, pulse_gap }, _) => {
+                self.with_slots(now, |slots, cx| slots.on_up(cx, id, rtt, is_all_clear));
+                self.slots.find(id).into_iter().for_each(|link| link.pulse_gap = pulse_gap);
             }
             (Input::Closed(obstacle), _) => {
                 self.with_slots(now, |slots, cx| slots.on_closed(cx, id, obstacle))

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use quinn::{AsyncUdpSocket, UdpPoller};
 use quinn_proto::{Connection, ConnectionError, Event, FrameStats, Side, StreamEvent, Transmit, VarInt};
 use swarmpost_base::codec;
-use swarmpost_wire::link::{KEEP_ALIVE_GAP, Obstacle, PULSE_GAP};
+use swarmpost_wire::link::{BROWSER_PULSE_GAP, KEEP_ALIVE_GAP, Obstacle, PULSE_GAP};
 use tokio::sync::mpsc;
 
 use self::probes::Probes;
@@ -361,6 +361,7 @@ impl QuicMux {
             }
         }
         let gap = match self.end {
+            End::Guard if self.streams.is_browser() => BROWSER_PULSE_GAP,
             End::Guard => PULSE_GAP,
             End::Worker if is_doubtful => PING_GAP,
             End::Worker => KEEP_ALIVE_GAP,

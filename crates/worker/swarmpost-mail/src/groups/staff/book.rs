@@ -96,7 +96,7 @@ impl Staff<'_> {
         self.want_dates_again()
     }
 
-    /// The same for a worker, unless the all-staff list will show whether it has changed.
+    /// The same for a worker, unless it is to be read once the all-staff list has answered.
     pub(crate) fn check_book(self) -> Result<()> {
         let Some(by) = self.organisation()? else { return Ok(()) };
         let is_announced = self.0.setting(IS_AS_NEW_AS_LIST)?.is_some()

@@ -126,9 +126,9 @@ impl Tx<'_> {
         self.staff().organisation()?.map_or(Ok(None), |by| self.groups().mailbox(&teams::all_staff(&by)))
     }
 
-    /// Has the book fetched, since that mailbox cannot be.
+    /// Has the book fetched, since that mailbox has announced no change. A registrar reads it anyway.
     pub fn read_book_unannounced(&self) -> Result<()> {
-        self.staff().read_book_again()
+        if self.staff().is_registrar()? { Ok(()) } else { self.staff().read_book_again() }
     }
 
     /// Whether news is on its way that may take a sender's name from their mail. A program that shows mail once should wait for it.
