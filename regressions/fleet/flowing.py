@@ -1,43 +1,53 @@
 """Mail that is sent all through a change to the fleet, and a record of how long it waited."""
 
+import itertools
 import threading
 import time
+from collections import Counter
 
 import hosts
-from local_network import each
-from mail_traffic import Traffic
+from local_network import Worker, each, within
 
 
 class Flow:
     def __init__(self) -> None:
         hosts.invite()
-        self.traffic, self.longest_wait = Traffic(4), 0.0
-        hosts.expect(self.traffic.once("before", timeout=120) == 0, "a send was not saved")
-        self._ended = threading.Event()
-        self._thread = threading.Thread(target=self._send, daemon=True)
+        self.pairs = each(lambda _: (Worker(), Worker()), range(4))
+        # Whatever a sender's device has taken, saved or still queued.
+        self.taken: dict[Worker, set[str]] = {reader: set() for _, reader in self.pairs}
+        self.longest_wait, self._numbers, self._ended = 0.0, itertools.count(), threading.Event()
+        hosts.expect(self.send(timeout=180), "the first sends were not saved")
+        self._thread = threading.Thread(target=self._keep_sending, daemon=True)
         self._thread.start()
 
-    def _send(self) -> None:
+    def send(self, timeout: int) -> bool:
+        """Sends to every reader at once, and returns whether all was saved."""
+
+        def send(pair: tuple[Worker, Worker]) -> bool:
+            (sender, reader), text = pair, f"message {next(self._numbers)}"
+            sent = sender("send", reader.address, text, "--wait", "--timeout", timeout)
+            if sent.code == 0 or text in sender("outbox").out:
+                self.taken[reader].add(text)
+            return sent.code == 0
+
+        return all(each(send, self.pairs))
+
+    def _keep_sending(self) -> None:
         last_saved = time.monotonic()
-        while True:
-            # A send that is not saved in time stays queued, and goes with a later one.
-            is_last, unsaved = self._ended.is_set(), self.traffic.once("during", timeout=5)
+        while not self._ended.wait(0.2):
+            is_saved = self.send(timeout=5)
             self.longest_wait = max(self.longest_wait, time.monotonic() - last_saved)
-            if not unsaved:
-                last_saved = time.monotonic()
-                if is_last:
-                    return
-            time.sleep(0.2)
+            last_saved = time.monotonic() if is_saved else last_saved
 
     def end(self) -> str:
-        """Every message that was written, saved at once or not, must be shown once."""
+        """Every message that was taken must be shown, and none twice."""
         self._ended.set()
         self._thread.join()
-        missing, doubled = self.traffic.audit(patience=120)
-        hosts.expect(not missing and not doubled, f"missing: {missing}; shown twice: {doubled}")
-        outboxes = each(lambda pair: pair[0]("outbox").must().out, self.traffic.pairs)
-        hosts.expect(not any(outboxes), f"still queued: {outboxes}")
-        shown = sum(len(set(reader.fetch(timeout=120))) for _, reader in self.traffic.pairs)
-        written = next(self.traffic._numbers)
-        hosts.expect(shown == written, f"{written} messages were written, and {shown} shown")
-        return f"all {written} messages shown once; the longest wait was {self.longest_wait:.1f} s"
+        hosts.expect(self.send(timeout=180), "the last sends were not saved")
+        for sender, reader in self.pairs:
+            within(120, lambda: sender("sync") and self.taken[reader] <= set(reader.fetch()))
+            doubled = [text for text, count in Counter(reader.shown).items() if count > 1]
+            missing = self.taken[reader] - set(reader.shown)
+            hosts.expect(not missing and not doubled, f"missing: {missing}; shown twice: {doubled}")
+        taken, written = sum(map(len, self.taken.values())), next(self._numbers)
+        return f"{taken} of {written} messages taken, each shown once; the longest wait was {self.longest_wait:.1f} s"

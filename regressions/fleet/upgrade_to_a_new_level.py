@@ -53,7 +53,7 @@ if not CONTROL:
     has_begun = lambda: any(host.processes() != then for host, then in zip(fleet, first, strict=True))  # noqa: E731
     need(hosts.apply_until(has_begun, "--yes", "--at-once", 2), "apply ended before its kill")
 expect((applied := hosts.fleet("apply", "--yes")).code == 0, applied.err[-600:])
-expect(flow.traffic.once("after", timeout=180) == 0, "a send was not saved")
+expect(flow.send(timeout=180), "a send was not saved")
 took = time.monotonic() - began
 hosts.apply()
 expect(keys == [host.keys() for host in fleet], "nodes were made or replaced")

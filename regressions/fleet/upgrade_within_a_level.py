@@ -6,6 +6,7 @@ from hosts import FOLDER, expect
 
 import json
 import os
+from subprocess import DEVNULL, PIPE
 import local_network as kit
 from flowing import Flow
 from local_network import verdict
@@ -37,11 +38,28 @@ hosts.write(fleet, f'program = "{build}"\n')
 held = hosts.fleet("apply", "--skip", fleet[0].name, "--wait", "1s")
 expect(held.code == 6 and restarted(first) == ["a-storage-1"], f"{restarted(first)} restarted: {held.err[-600:]}")
 
-kit.need(hosts.apply_until(lambda: len(restarted(first)) > 2), "apply ended before its kill")
-steps = [step for step in map(json.loads, hosts.apply().err.splitlines()) if step["type"] == "step"]
+# A node's start waits at a gate on these two hosts, so that each fault comes at a known point of the upgrade.
+GATE = b"[Service]\nExecStartPre=sh -c 'until test -e /run/go; do sleep 0.1; done'\n"
+second, next_site, last = fleet[1], fleet[4], fleet[8]
+for host in second, next_site:
+    host.sh("cd /etc/systemd/system && mkdir swarmpost@.service.d && cat >swarmpost@.service.d/gate.conf", GATE)
+
+apply = kit.spawn("fleet", "apply", hosts.INVENTORY, "--json", "--timeout", "2m", stdout=DEVNULL, stderr=PIPE)
+notes = map(json.loads, apply.stderr)
+steps = [next(note for note in notes if note["message"].startswith("Restarting"))]
+last.cut_power()
+second.sh("touch /run/go")
+stop = next(note["message"] for note in notes if note["type"] == "step" or "is Degraded" in note["message"])
+expect(restarted(first) == [fleet[0].name, second.name, last.name] and "is Degraded" in stop, stop)
+apply.kill()
+last.boot()
+
+kit.need(hosts.apply_until(lambda: next_site.name in restarted(first)), "apply ended before its kill")
+next_site.sh("touch /run/go")
+steps += map(json.loads, hosts.apply().err.splitlines())
 turns = [{name[0] for name in step["hosts"]} for step in steps if step["message"].startswith("Restarting")]
 order = [min(sites) for sites in turns]
-expect(all(len(sites) == 1 for sites in turns) and order == sorted(order) and {"b", "c"} <= set(order), turns)
+expect(all(len(sites) == 1 for sites in turns) and order == sorted(order) and "c" in order, turns)
 for host in fleet:
     sizes = [os.stat(f"/proc/{pid.strip()}/exe").st_size for pid in host.processes().values()]
     expect(sizes and set(sizes) == {os.stat(build).st_size}, f"{host.name} runs the old build")

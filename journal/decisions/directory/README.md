@@ -17,3 +17,4 @@
 - [Seven things that a node took for granted](what-nodes-assumed.md)
 - [One level of the protocol](one-level.md)
 - [A copy is no witness](a-copy-is-no-witness.md)
+- [A fleet from one file](fleet-from-one-file.md)

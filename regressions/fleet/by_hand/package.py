@@ -12,6 +12,8 @@ INIT = "runuser -u swarmpost -- swarmpost node init --dir /var/lib/swarmpost/a -
 cards = ""
 for host in fleet:
     host.sh("cat >/root/new.deb && dpkg --install /root/new.deb >&2", Path(sys.argv[1]).read_bytes())
+    # A test host does not look in /lib/systemd/system, where this machine has its own units.
+    host.sh("ln -s /lib/systemd/system/swarmpost@.service /usr/lib/test-units")
     cards += host.sh("install -d -o swarmpost -m 700 /var/lib/swarmpost/a && " + INIT.format(host.address))
 hosts.kit.run("network", "init", "-", stdin=cards).must()
 for host in fleet:

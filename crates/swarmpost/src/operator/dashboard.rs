@@ -50,7 +50,7 @@ fn faults(status: &Status, findings: &[Finding]) -> Html {
                     tr {
                         td { @if finding.verdict == Verdict::Healthy { "note" } @else { span class=(weight) { (weight) } } }
                         td { (with_commands(&finding.message)) }
-                        td { @if hosts.is_empty() { "the whole network" } @else { (words::some(hosts)) } }
+                        td { @if hosts.is_empty() { "the whole network" } @else { @for word in words::some(hosts).split(' ') { span.host { (word) } " " } } }
                         td { (with_commands(finding.kind.remedy())) }
                     }
                 }

@@ -13,7 +13,7 @@ use swarmpost_map::{Duty, Genesis, NodeRole, NodeState};
 use swarmpost_wire::report::CopyHealth;
 
 use super::swarms::{self, Swarm};
-use super::{remedies::Kind, words};
+use super::{nodes, remedies::Kind, words};
 
 const WAITING_SWARMS_SHOWN_MAX: usize = 5;
 /// Lines with a reason each are long, so they name few nodes.
@@ -458,11 +458,8 @@ fn silent(status: &Status) -> impl Iterator<Item = NodeId> {
     status.nodes.iter().filter(|node| !node.up && node.state != NodeState::Lost).map(|node| node.node)
 }
 
-/// The nodes in `role` that do not serve, or all of them if each seems to.
 fn out_of(status: &Status, role: NodeRole) -> Vec<NodeId> {
-    let all = status.nodes.iter().filter(|node| node.role == role);
-    let has_out = all.clone().any(|node| !node.ready || node.undiallable);
-    all.filter(|node| !has_out || !node.ready || node.undiallable).map(|node| node.node).collect()
+    nodes::worst(status.nodes.iter().filter(|node| node.role == role), |node| !node.ready)
 }
 
 #[cfg(test)]

@@ -126,6 +126,17 @@ pub fn condition(node: &NodeStatus) -> String {
     }
 }
 
+/// Those of `nodes` that are silent or cut off. If none is, those that ail, and failing that all.
+/// A node that runs may ail only because it waits for the silent ones.
+pub fn worst<'a>(
+    nodes: impl Iterator<Item = &'a NodeStatus> + Clone,
+    ails: impl Fn(&NodeStatus) -> bool,
+) -> Vec<NodeId> {
+    let rank = |node: &NodeStatus| if !node.up || node.undiallable { 2 } else { u8::from(ails(node)) };
+    let highest = nodes.clone().map(rank).max();
+    nodes.filter(|node| Some(rank(node)) == highest).map(|node| node.node).collect()
+}
+
 pub fn line(node: &NodeStatus) -> String {
     let swarm = node.swarm.map(|swarm| swarm.to_string()).unwrap_or_default();
     let address = node.address.to_string();

@@ -52,18 +52,15 @@ impl Swarm<'_> {
         running.peek().is_some() && running.all(|node| node.undiallable)
     }
 
-    /// The voters that are out or whose copies are not current, or all of them if none is.
+    /// The voters that are most likely at fault.
     pub fn ailing(&self, status: &Status) -> Vec<NodeId> {
         let voters = BTreeSet::from_iter(self.shards.iter().flat_map(|shard| shard.voters.iter().copied()));
         let copies = self.shards.iter().flat_map(|shard| &shard.copies);
-        let behind = BTreeSet::from_iter(
-            copies.filter(|copy| copy.health != Some(CopyHealth::Current)).map(|copy| copy.node),
-        );
-        let ails = |voter: &NodeId| {
-            behind.contains(voter) || status.node(*voter).is_some_and(|node| !node.up || node.undiallable)
-        };
-        let has_ailing = voters.iter().any(ails);
-        voters.into_iter().filter(|voter| !has_ailing || ails(voter)).collect()
+        let behind = copies.filter(|copy| copy.health != Some(CopyHealth::Current));
+        let behind = BTreeSet::from_iter(behind.map(|copy| copy.node));
+        nodes::worst(voters.iter().filter_map(|&voter| status.node(voter)), |voter| {
+            behind.contains(&voter.node)
+        })
     }
 
     /// How many more members can stop before some shard does.

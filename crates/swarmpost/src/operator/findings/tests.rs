@@ -168,10 +168,13 @@ fn the_page_gives_each_faults_hosts_and_what_to_do() {
     status.nodes[183].free_bytes = Some(0);
     status.nodes[1800].undiallable = true;
     status.shards[7].outlook = Outlook::Refusing;
-    status.shards[7].copies[1..4].iter_mut().for_each(|copy| copy.health = None);
+    // The members that run wait for the silent ones, and are not at fault.
+    status.shards[7].copies.iter_mut().for_each(|copy| copy.health = None);
+    status.nodes[43..46].iter_mut().for_each(|node| node.up = false);
     (status.nodes[2001].up, status.nodes[2001].ready) = (false, false);
     status.signers.truncate(3);
     let page = crate::operator::dashboard::page(Some((&status, &Findings::of(&status))));
+    let page = page.replace("<span class=\"host\">", "").replace("</span>", "").replace(" </td>", "</td>");
     for row in [
         "(0 B free)</td><td>host-3</td><td>Give the host more space",
         "</td><td>host-180</td><td>Open the node",

@@ -40,8 +40,9 @@ pub async fn run(fleet: &Fleet, confirmed: bool, pace: &Pace) -> anyhow::Result<
     let mut session = plan.session.take().expect("it has been made");
     record_sites(fleet, &plan).await?;
     admit(fleet, &mut session, plan.hosts.iter()).await?;
-    upgrade::await_service(&mut session, &plan, pace).await?;
+
     upgrade::restart_in_turn(fleet, &mut session, &mut plan, pace).await?;
+    upgrade::await_service(&mut session, &plan, pace).await?;
     retire(fleet, &plan).await?;
     let text = format!("The fleet is as {} has it.", fleet.inventory.path.display());
     fleet.output.result("applied", &json!({ "changed": has_changes }), text)

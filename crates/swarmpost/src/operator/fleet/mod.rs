@@ -111,7 +111,7 @@ impl Fleet {
                 Exit::BadInput.because(format!("{} has no host {name} to skip", hosts.file.display()))
             );
         }
-        let ssh = Ssh { timeout: folder.timeout, at_once: hosts.at_once.get() };
+        let ssh = Ssh { timeout: folder.timeout, at_once: hosts.at_once.get(), output };
         Ok(Self { inventory, skipped: hosts.skip, folder, ssh, output })
     }
 

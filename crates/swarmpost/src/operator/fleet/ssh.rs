@@ -1,5 +1,6 @@
 //! Running `host.sh` on hosts, through the operator's own OpenSSH client and its settings.
 
+use std::pin::pin;
 use std::process::Stdio;
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::process::Command;
 
 use super::inventory::Host;
-use crate::exit::Exit;
+use crate::{exit::Exit, output::Output};
 
 const SCRIPT: &str = include_str!("host.sh");
 const AS_ROOT: &str = r#"[ "$(id -u)" = 0 ] && exec "$@"; exec sudo -n "$@""#;
@@ -17,6 +18,7 @@ const AS_ROOT: &str = r#"[ "$(id -u)" = 0 ] && exec "$@"; exec sudo -n "$@""#;
 const MARK: &str = "swarmpost ";
 /// A host may have been seized, so it is not read without end.
 const ANSWER_BYTES_MAX: u64 = 1 << 20;
+const NOTE_GAP: Duration = Duration::from_secs(60);
 const SSH_FAILED: i32 = 255;
 const FAILURES_SHOWN_MAX: usize = 10;
 
@@ -24,6 +26,7 @@ const FAILURES_SHOWN_MAX: usize = 10;
 pub struct Ssh {
     pub timeout: Duration,
     pub at_once: usize,
+    pub output: Output,
 }
 
 impl Ssh {
@@ -48,7 +51,15 @@ impl Ssh {
         let mut stdin = child.stdin.take().expect("it is piped");
         // If the host stops reading, its exit code says why.
         let give = async move { stdin.write_all(input).await.ok() };
-        let (_, out, err) = tokio::join!(give, read(child.stdout.take()), read(child.stderr.take()));
+        let (out, err) = (read(child.stdout.take()), read(child.stderr.take()));
+        let mut talk = pin!(async { tokio::join!(give, out, err) });
+        // An upload may take hours and a disk may hang, and only the operator can tell which this is.
+        let (_, out, err) = loop {
+            match tokio::time::timeout(NOTE_GAP, &mut talk).await {
+                Ok(ended) => break ended,
+                Err(_) => self.output.note(format!("Still waiting for {} ({}).", host.name, words[0])),
+            }
+        };
         let (status, err) = (child.wait().await?, err?);
         if status.success() {
             return Ok(out?.lines().filter_map(|line| line.strip_prefix(MARK)).map(str::to_owned).collect());

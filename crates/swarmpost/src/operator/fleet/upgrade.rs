@@ -13,6 +13,7 @@ use crate::operator::findings::{Findings, Verdict};
 use crate::operator::{health, session::Session};
 
 const LOOK_GAP: Duration = Duration::from_millis(500);
+const NOTE_GAP: Duration = Duration::from_secs(10);
 
 /// Restarts the nodes whose program or settings are old, a site at a time, and within it as many hosts as may stop together.
 ///
@@ -28,14 +29,8 @@ pub async fn restart_in_turn(
     let mut hosts_max = 1;
     while plan.needing(Need::Restart).next().is_some() {
         let next = async |session: &mut Session, status: &Status| {
-            // These may be what an earlier run stopped at, and only a restart can mend them.
-            let is_out = |host: &&HostPlan<'_>| {
-                let nodes = ids(status, host.needing(Need::Restart));
-                nodes
-                    .iter()
-                    .all(|&node| status.node(node).is_some_and(|node| !node.ready || node.undiallable))
-            };
-            if let Ok(batch) = batch(status, plan.needing(Need::Restart).filter(is_out), hosts_max) {
+            let is_urgent = |host: &&HostPlan<'_>| needs_restart_to_mend(host, status, plan.status.as_ref());
+            if let Ok(batch) = batch(status, plan.needing(Need::Restart).filter(is_urgent), hosts_max) {
                 return Ok(Ok(batch));
             }
             let objection = objection(session, status, plan, pace).await?;
@@ -62,6 +57,20 @@ pub async fn restart_in_turn(
         }
     }
     Ok(())
+}
+
+/// Whether the status cannot become healthy until this host has been restarted.
+///
+/// That is so if it has left its address, or runs the program at which an earlier run stopped. A host that has failed
+/// since the `first` status is no such case, or a bad program could spread through its victims.
+fn needs_restart_to_mend(host: &HostPlan<'_>, now: &Status, first: Option<&Status>) -> bool {
+    let due = host.needing(Need::Restart);
+    let has_moved = |node: &&Node| {
+        node.record.as_ref().is_some_and(|(_, record)| record.contact.address != node.config.address)
+    };
+    let is_all_out = |status| ids(status, due.clone()).iter().all(|&node| is_out(status, node));
+    ids(now, due.clone().filter(has_moved)).iter().any(|&node| is_out(now, node))
+        || is_all_out(now) && first.is_some_and(is_all_out)
 }
 
 /// The lines of those of `hosts` that may stop together, in the site of the first.
@@ -118,16 +127,16 @@ pub async fn await_directory(session: &mut Session, pace: &Pace) -> anyhow::Resu
     wait(session, pace, "the nodes have been started", async |_, _| Ok(Ok(()))).await
 }
 
-/// Until the network is founded, and every node that runs the right program serves. New copies may take hours more.
+/// Until the network is founded, and every node serves. New copies may take hours more.
 pub async fn await_service(session: &mut Session, plan: &Plan<'_>, pace: &Pace) -> anyhow::Result<()> {
     let serves = async |_: &mut Session, status: &Status| {
         if let Some(awaited) = &status.founding_waits_for {
             return Ok(Err(format!("the network is waiting for {awaited}")));
         }
         for planned in &plan.hosts {
-            let running = planned.nodes.iter().filter(|node| node.need != Need::Restart && !node.is_leaving);
+            let running = planned.nodes.iter().filter(|node| !node.is_leaving);
             let mut nodes = ids(status, running);
-            nodes.retain(|&node| status.node(node).is_some_and(|node| !node.ready || node.undiallable));
+            nodes.retain(|&node| is_out(status, node));
             if let Some(why) = status.why_not_ready(&nodes) {
                 return Ok(Err(format!("on {}, {why}", planned.host.name)));
             }
@@ -161,12 +170,16 @@ async fn wait<T>(
                 "{lead}, but {why}\nSee `swarmpost network status`, and then run this again."
             )));
         }
-        if told.unwrap_or(start).elapsed() >= session.timeout {
+        if told.unwrap_or(start).elapsed() >= NOTE_GAP {
             session.output.note(format!("Waiting, since {why}"));
             told = Some(Instant::now());
         }
         tokio::time::sleep(LOOK_GAP).await;
     }
+}
+
+fn is_out(status: &Status, node: NodeId) -> bool {
+    status.node(node).is_some_and(|node| !node.ready || node.undiallable)
 }
 
 fn ids<'a>(status: &Status, nodes: impl Iterator<Item = &'a Node>) -> Vec<NodeId> {
