@@ -19,7 +19,10 @@ use swarmpost_history::{Record, record};
 use swarmpost_link::{Dialer, GuardEvent, GuardLink};
 use swarmpost_map::{Duty, Map};
 use swarmpost_onion::{Hop, Path, ReplyReader};
-use swarmpost_wire::link::{Breakage, Down, Hello, LinkId, Notice, Priority, StreamId};
+use swarmpost_wire::{
+    link::{Breakage, Down, Hello, LinkId, Notice, Priority, StreamId},
+    peer::QUEUE_WAIT_MAX,
+};
 use tokio::{
     sync::{mpsc, watch},
     time::{Instant, sleep, sleep_until},
@@ -32,8 +35,10 @@ use errands::{Errand, Errands, Heard, Mailbox};
 const ANSWER_WAIT: Duration = Duration::from_secs(1);
 const DOUBLINGS_MAX: u32 = 3;
 /// The same before any receipt, and once a member has queued it or begun to answer.
-const RECEIPT_WAIT: Duration = Duration::from_secs(3);
-const SILENCE_MAX: Duration = Duration::from_secs(10);
+const RECEIPT_WAIT: Duration = Duration::from_secs(10);
+const SILENCE_MAX: Duration = QUEUE_WAIT_MAX.saturating_add(ANSWER_WAIT);
+/// A read is not late while so much comes down its link in each [`ANSWER_WAIT`]: its answer may be behind that.
+const DOWNLOAD_BYTES_MIN: u64 = 1000;
 const RETRY_GAP: Duration = Duration::from_millis(250);
 const EVENTS_MAX: usize = 32;
 
@@ -58,6 +63,8 @@ struct Try {
     reader: Option<ReplyReader>,
     failures: u32,
     due: Instant,
+    /// What the link had brought when it was asked, or last excused.
+    received_bytes: u64,
 }
 
 impl Mime {
@@ -149,7 +156,8 @@ impl Mime {
     }
 
     fn hear(&mut self, link: &GuardLink, stream: StreamId, down: Down) {
-        let Some(Try { errand, reader: Some(reader), failures, due }) = self.tries.get_mut(&stream) else {
+        let Some(Try { errand, reader: Some(reader), failures, due, .. }) = self.tries.get_mut(&stream)
+        else {
             return;
         };
         let (now, patience) = (Instant::now(), ANSWER_WAIT * (1 << DOUBLINGS_MAX.min(*failures)));
@@ -177,7 +185,14 @@ impl Mime {
 
     /// Asks what is due, and writes what has come.
     fn advance(&mut self, link: &GuardLink) {
-        let now = Instant::now();
+        let (now, (_, received_bytes)) = (Instant::now(), self.dialer.bytes());
+        for late in self.tries.values_mut().filter(|it| it.due <= now && it.reader.is_some()) {
+            if received_bytes
+                >= std::mem::replace(&mut late.received_bytes, received_bytes) + DOWNLOAD_BYTES_MIN
+            {
+                late.due = now + ANSWER_WAIT;
+            }
+        }
         let mut due = Vec::from_iter(self.errands.new.drain(..).map(|errand| (errand, 0)));
         for (stream, Try { errand, reader, failures, .. }) in self.tries.extract_if(|_, it| it.due <= now) {
             reader.iter().for_each(|_| link.cancel(stream));
@@ -187,7 +202,8 @@ impl Mime {
             self.streams_total += 1;
             let stream = StreamId(self.streams_total);
             let reader = self.ask(link, stream, &mut errand, failures);
-            self.tries.insert(stream, Try { errand, reader, failures, due: now + RECEIPT_WAIT });
+            self.tries
+                .insert(stream, Try { errand, reader, failures, due: now + RECEIPT_WAIT, received_bytes });
         }
         let end = self.site.context.clock.now();
         for (mailbox, id) in self.errands.arrived.drain(..) {
