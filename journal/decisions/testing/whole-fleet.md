@@ -171,3 +171,7 @@ No member of the large group had over 133 reads queued. The read guards' machine
 3. **Members are about four fifths of the CPU**, and half of theirs is the kernel's, mostly for wakings.
 4. **The crowd's polls come in waves**, from 2,500 to 12,000 a second, since their beat covers only half an interval. They have no spare, so they are most of the failed fetches.
 5. A read with no proof after 2 s is still refused, though its shard has a leader. That was at most 391 reads of the third run's two million.
+
+## The question for the run with staff
+What do 40,000 enrolled staff wait, when all of them read all-staff and the book from two swarms, and where does that time go? A twentieth of the crowd puts a twentieth of the load on those swarms, so only the whole crowd can say.
+The smallest cluster has a machine of eight cores for each of the 20 relay hosts, 18 for the members, 32 for workers, and one for the checker and the directory.
