@@ -15,3 +15,4 @@
 - [Staff in the lab, and whether their swarms are hot](staff-in-the-lab.md)
 - [Mimes: a crowd that the lab can afford](mimes.md)
 - [Running on full disks](full-disks.md)
+- [Where the time goes, at full size](where-the-time-goes.md)

@@ -175,3 +175,5 @@ No member of the large group had over 133 reads queued. The read guards' machine
 ## The question for the run with staff
 What do 40,000 enrolled staff wait, when all of them read all-staff and the book from two swarms, and where does that time go? A twentieth of the crowd puts a twentieth of the load on those swarms, so only the whole crowd can say.
 The smallest cluster has a machine of eight cores for each of the 20 relay hosts, 18 for the members, 32 for workers, and one for the checker and the directory.
+
+It has [its own entry](where-the-time-goes.md).
