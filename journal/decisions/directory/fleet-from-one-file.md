@@ -33,7 +33,7 @@ The static release program ran on 30 hosts with 35 nodes and 960 shards, each ho
 | The longest gap between rounds of saved sends in that upgrade | | 2.0, 1.9 and 1.4 s |
 | From 0.6.0 to this level on 12 hosts, until mail is saved (`upgrade_to_a_new_level.py --control`) | 60 s | 5.7, 6.3 and 6.7 s |
 
-The last counts from the command's start. With a kill among the restarts and a debug build it was 13 to 16 s. No run lost a message or showed one twice. Of 18 ways of saving the example file, 15 read the same, and the rest are refused: lone carriage returns, a Markdown fence, and an empty file.
+The last counts from the command's start. With a kill among the restarts and a debug build it was 10 to 16 s, and 38 s when six such fleets shared the four cores. The static program was built before the last changes to the health check. No run lost a message or showed one twice. Of 18 ways of saving the example file, 15 read the same, and the rest are refused: lone carriage returns, a Markdown fence, and an empty file.
 
 ## What went wrong
 
