@@ -33,3 +33,4 @@
 - [A name is written once](a-name-is-written-once.md)
 - [Corrections, withdrawals and replies](corrections.md)
 - [Receipts](receipts.md)
+- [Mail by courier](courier.md)

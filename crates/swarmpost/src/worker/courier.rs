@@ -10,6 +10,7 @@ use anyhow::Context;
 use clap::Subcommand;
 use indicatif::{DecimalBytes, ProgressBar};
 use serde_json::json;
+use swarmpost_base::limits::REPLY_FRAME_BYTES_MAX;
 use swarmpost_client::engine::{COURIER_FILE_BYTES_MAX, is_carried_file, is_packed_file};
 use swarmpost_client::requests::{self as ask, Carrying, Delay, Opened};
 use swarmpost_client::social::{Access, InputError, StaffError};
@@ -27,6 +28,8 @@ Examples:
   swarmpost courier carry /media/stick/out/* --out /media/stick/in   the driver, in town
   swarmpost courier open /media/stick/in/1                           back in camp";
 
+/// The folder, within `--out`, to which a file of the trip before is moved.
+const EARLIER: &str = "earlier";
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 const TELL_EVERY: Duration = Duration::from_secs(2);
 /// How long `open` waits for another command that is printing mail.
@@ -158,9 +161,9 @@ fn account(opened: &Opened) -> String {
             "\nThe file lacks the answer to {}. Nothing is lost: the next file asks again.",
             count(opened.unanswered, "request")
         );
-        if opened.is_map_new {
-            text += " This device's map of the network may have been too old. The driver has brought a newer one.";
-        }
+    }
+    if opened.is_map_new && (opened.unanswered > 0 || opened.delay.complete_to.is_none()) {
+        text += "\nThis device's map of the network may have been too old. The driver has brought a newer one, so pack again.";
     }
     text
 }
@@ -260,9 +263,16 @@ fn load(client: &Handle, trip: u32, packed: &Path, out: &Path) -> anyhow::Result
         return Err(Exit::BadInput.because(why));
     }
     let failure = || format!("cannot write {}", path.display());
+    let has_mail = carried.len() >= REPLY_FRAME_BYTES_MAX;
     let kept = client
         .call(ask::CourierLoad { trip, file, carried: carried.into() })
         .map_err(|error| about(packed, error))?;
+    if kept == 0 && has_mail {
+        // It is an earlier trip's. If that was never opened, its mail may since have expired in the swarm.
+        let earlier = out.join(EARLIER);
+        let to = earlier.join(path.file_name().unwrap_or_default());
+        fs::create_dir_all(&earlier).and_then(|()| fs::rename(&path, to)).with_context(failure)?;
+    }
     let mut file =
         File::options().write(true).create(true).truncate(false).open(&path).with_context(failure)?;
     file.set_len(kept).and_then(|()| file.seek(SeekFrom::End(0))).with_context(failure)?;

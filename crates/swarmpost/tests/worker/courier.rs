@@ -77,4 +77,8 @@ fn carrying_goes_on_after_a_cut_and_bad_files_cost_only_themselves() {
     assert!(again.len() == whole.len() && again.starts_with(&whole[..whole.len() / 2]));
     assert_eq!(amina.json(&["courier", "open", &carried])[0]["unanswered"], 0);
     assert!(amina.ok(&["courier", "open", &carried]).contains("opened already"));
+
+    amina.ok(&["courier", "pack", &packed, "--size", "2"]);
+    driver.ok(&["courier", "carry", &packed, "--out", &back, "--timeout", "5m"]);
+    assert!(fs::read(world.path("back/earlier/a")).unwrap() == again);
 }

@@ -143,12 +143,22 @@ impl Shutdown {
     fn hand_back(&mut self) {
         for (owner, file) in Self::take(&mut self.org.world, &mut self.carried) {
             let copy = self.mishandle(file.clone());
+            // The link may return just then, so that the file and the streams bring the same mail.
+            if self.chance(0.1) {
+                let world = &mut self.org.world;
+                world.set_online(self.camp[owner], true);
+                world.with_engine(self.camp[owner], |engine, now| engine.fetch(now.moment));
+                let time = world.random().random_range(Duration::ZERO..Duration::from_millis(150));
+                world.run(time);
+            }
             match self.org.try_open(self.camp[owner], &copy) {
                 // One that is cut between two answers is one whose driver stopped there.
                 Ok(opened) if copy.len() == file.len() => assert_eq!(opened.is_damaged, copy != file),
                 Ok(_) => {}
                 Err(error) => assert!(copy != file && matches!(error, Error::Input(_)), "{error}"),
             }
+            self.org.world.run(Duration::from_secs(10));
+            self.org.world.set_online(self.camp[owner], false);
             self.check(owner);
         }
     }
