@@ -9,8 +9,9 @@ use crate::Manifest;
 /// A file's start is this share of it, and at most so long.
 const START_SHARE: usize = 5;
 const START_BYTES_MAX: usize = 16 << 10;
-/// A member sees how much is asked for, so that is rounded up to this.
-const ASKED_STEP_BYTES: usize = 1024;
+/// Past this many bytes, only this share is asked for. It is a small, smooth picture whose sketch needs more.
+const ASKED_BYTES_MIN: usize = 8 << 10;
+const ASKED_SHARE: usize = 6;
 const END_OF_JPEG: [u8; 2] = [0xff, 0xd9];
 
 /// How much of a file of this length a sketch may lie in.
@@ -37,13 +38,15 @@ impl Sketch {
     pub fn announced(manifest: Manifest, preview: &[u8]) -> Option<Self> {
         let (picture, &[s1, s0, e1, e0, digest @ ..]) = preview.split_last_chunk::<20>()?;
         let [start, end] = [[s1, s0], [e1, e0]].map(|at| usize::from(u16::from_be_bytes(at)));
-        let sketch = Self { manifest, place: start..end, digest };
-        (picture.ends_with(&END_OF_JPEG) && start < end && end <= sketch.bytes_to_ask()).then_some(sketch)
+        let fits = start < end && end <= start_bytes(manifest.sealed_bytes());
+        (picture.ends_with(&END_OF_JPEG) && fits).then_some(Self { manifest, place: start..end, digest })
     }
 
-    /// How much of the first part to ask for. It is never more than a sketch may lie in.
+    /// How much of the first part to ask for. A member sees that, so it follows from the stored size alone. The rare
+    /// sketch that is longer comes with the rest of its file.
     pub fn bytes_to_ask(&self) -> usize {
-        start_bytes(self.manifest.sealed_bytes()).min(self.place.end.next_multiple_of(ASKED_STEP_BYTES))
+        let stored = self.manifest.sealed_bytes();
+        start_bytes(stored).min(ASKED_BYTES_MIN.max(stored / ASKED_SHARE))
     }
 
     /// Takes it from the start of the sealed first part, if it is all there, and as its sender made it.

@@ -169,3 +169,28 @@ fn slices_that_crashes_and_cuts_leave_half_read_are_joined_up_in_order() {
         assert_all_in_order(&mut world, alice, &all);
     }
 }
+
+/// The frames that a guard is asked for first, when a group's only urgent post lies at `place`.
+fn picked_of_group(place: usize) -> Vec<std::ops::Range<u16>> {
+    let (mut world, alice, bob, groups) = pair(23);
+    world.set_profile(alice, Profile { loss: 0.0, ..Profile::EDGE });
+    let posts = write(&mut world, bob, groups[0], 250, &[place]);
+    let picked = std::rc::Rc::new(std::cell::RefCell::new(Vec::new()));
+    let noted = picked.clone();
+    world.filter_onions(alice, move |_, onion| {
+        let is_pick = onion.priority < swarmpost_wire::link::Priority::Backlog;
+        noted.borrow_mut().extend(onion.claim().filter(|_| is_pick).into_iter().flat_map(|it| it.frames));
+        true
+    });
+    assert!(shown_with(&mut world, alice, &[posts[place]]) < 150);
+    picked.take()
+}
+
+/// It may belong to the group, and so know where the post lies.
+#[test]
+fn a_guard_learns_only_which_block_of_a_group_has_an_urgent_post() {
+    let mut picks = on_seeds(0..24, |step| picked_of_group(10 * step as usize + 5));
+    picks.dedup();
+    // The backlog has three blocks, and the last place is too new to need a pick.
+    assert!(picks.len() <= 4 && picks.iter().all(|runs| runs.len() <= 1), "{picks:?}");
+}

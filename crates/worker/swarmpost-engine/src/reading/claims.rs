@@ -11,8 +11,6 @@ use crate::network::Network;
 use crate::requests::{Branch, News, Report};
 use crate::retry::Failure;
 
-/// More picks than this would hold up the groups' live posts.
-const LEADING_FRAMES_MAX: usize = 32;
 /// How often a claim is made while the guard gives no receipt.
 const TRIES_MAX: usize = 3;
 
@@ -33,8 +31,14 @@ struct Open {
 }
 
 impl Claims {
-    pub fn new(mailbox: MailboxId, branch: Box<Branch>, frames: u16, picks: &BTreeSet<u16>) -> Self {
-        let first = if picks.len() <= LEADING_FRAMES_MAX { Priority::Newest } else { Priority::Group };
+    /// The `picks` go at the priority `first`.
+    pub fn new(
+        mailbox: MailboxId,
+        branch: Box<Branch>,
+        frames: u16,
+        picks: &BTreeSet<u16>,
+        first: Priority,
+    ) -> Self {
         let open = [(true, first), (false, Priority::Backlog)].map(|(is_pick, priority)| {
             let frames = (0..frames).filter(|frame| picks.contains(frame) == is_pick).collect();
             Open { frames, is_pick, priority, streams: Vec::new(), tries: 0 }

@@ -33,6 +33,8 @@ pub(super) struct Open {
     /// The number that it was asked to start after.
     pub first: u64,
     pub has_marks: bool,
+    /// For a group, how many frames of its backlog are picked together.
+    pub block_frames: Option<usize>,
     /// Once its marks have come. It is taken over when a page has too, which vouches for its history.
     pub slice: Option<Box<Slice>>,
 }
@@ -51,6 +53,7 @@ impl Open {
             items: 0,
             first: fetch.cursor.number,
             has_marks: false,
+            block_frames: None,
             slice: None,
         }
     }

@@ -32,6 +32,14 @@ const MARKED_POSTS_MAX: u16 = 512;
 /// Decoys make the picks a multiple of this, so that the guard knows of none that it is true.
 const PICKS_STEP: usize = 2;
 
+/// More picks than this go with the groups' mail, and not before it.
+const LEADING_FRAMES_MAX: usize = 32;
+/// A guard may belong to a group and know where its urgent posts lie. So a group's frames are picked in fixed blocks of
+/// this many, which is at least 64 KiB. That is more than most backlogs have.
+const BLOCK_FRAMES: usize = 16;
+/// Below this many bytes a second, a block is half as long.
+const SHORT_BLOCKS_RATE: u64 = 32 * 1024;
+
 /// A stretch of the backlog whose marks have come.
 pub(super) struct Slice {
     /// The number just before what is left of it, and that of its last item.
@@ -73,16 +81,32 @@ pub(super) fn are_within(marks: &Marks, within: Range<u64>) -> bool {
         && marks.after.saturating_add(count as u64) <= within.end
 }
 
-/// The frames that hold the pages with urgent mail, and those of decoys.
-fn picks(tx: &Tx, mailbox: &MailboxId, frames: &[Vec<[u8; 6]>]) -> Result<BTreeSet<u16>> {
+/// How many of a group's frames are picked together.
+pub(super) fn block_frames(network: &Network) -> usize {
+    if network.rates().down.unwrap_or(0) < SHORT_BLOCKS_RATE { BLOCK_FRAMES / 2 } else { BLOCK_FRAMES }
+}
+
+/// The frames that hold the pages with urgent mail, and those of the pages that hide them: decoys, or else all that begin
+/// in the same `block`.
+fn picks(
+    tx: &Tx,
+    mailbox: &MailboxId,
+    frames: &[Vec<[u8; 6]>],
+    block: Option<usize>,
+) -> Result<BTreeSet<u16>> {
     let keys = tx.incoming().mark_keys(mailbox)?;
     let starts = Vec::from_iter((0..frames.len()).filter(|&frame| !frames[frame].is_empty()));
     let (mut picked, others): (Vec<_>, Vec<_>) =
         (0..starts.len()).partition(|&place| frames[starts[place]].iter().any(|mark| keys.is_urgent(mark)));
-    // So that the guard cannot tell whether the worker has any.
-    let least = usize::from(*mailbox == tx.identity().mailbox());
-    let decoys = picked.len().max(least).next_multiple_of(PICKS_STEP) - picked.len();
-    tx.random(|random| picked.extend(others.sample(random, decoys)));
+    if let Some(block) = block {
+        let blocks = BTreeSet::from_iter(picked.iter().map(|&place| starts[place] / block));
+        picked.extend(others.into_iter().filter(|&place| blocks.contains(&(starts[place] / block))));
+    } else {
+        // So that the guard cannot tell whether the worker has any.
+        let least = usize::from(*mailbox == tx.identity().mailbox());
+        let decoys = picked.len().max(least).next_multiple_of(PICKS_STEP) - picked.len();
+        tx.random(|random| picked.extend(others.sample(random, decoys)));
+    }
     // A page ends where the next begins.
     let run = |place: usize| starts[place]..=starts.get(place + 1).copied().unwrap_or(frames.len() - 1);
     Ok(picked.into_iter().flat_map(run).map(|frame| frame as u16).collect())
@@ -98,7 +122,11 @@ impl Slice {
         trunk: &Open,
     ) -> Result<Option<Self>> {
         let (marks, epochs) = (frames.concat(), trunk.epochs.clone());
-        let claims = Claims::new(*mailbox, branch, frames.len() as u16, &picks(tx, mailbox, &frames)?);
+        let picks = picks(tx, mailbox, &frames, trunk.block_frames)?;
+        // A group's blocks would hold up the worker's own urgent mail, and so many picks the groups' live posts.
+        let leads = trunk.block_frames.is_none() && picks.len() <= LEADING_FRAMES_MAX;
+        let first = if leads { Priority::Newest } else { Priority::Group };
+        let claims = Claims::new(*mailbox, branch, frames.len() as u16, &picks, first);
         let (through, stream) = (after + marks.len() as u64, Stream::default());
         let (claims, priority) = (Some(claims), Priority::Backlog);
         Ok((through > after).then_some(Self { after, through, marks, claims, epochs, priority, stream }))

@@ -7,6 +7,7 @@ use swarmpost_wire::link::{Priority, StreamId};
 use swarmpost_wire::mail::{Fetch, MARKED, Op, Reply, Request};
 
 use super::open::Open;
+use super::slices;
 use crate::exchange::Exchange;
 use crate::network::{Ask, Network};
 use crate::paths::Aim;
@@ -44,7 +45,8 @@ impl Stream {
         self.exchange.extras.set(READS_IN, &epochs.current());
         tracing::trace!(?priority, span = ?fetch.span, "reading");
         self.exchange.ask(network, now, ask);
-        let open = Open::new(now, fetch, stored, epochs.names());
+        let block_frames = stored.shared.then(|| slices::block_frames(network));
+        let open = Open { block_frames, ..Open::new(now, fetch, stored, epochs.names()) };
         self.open = self.exchange.is_open().then_some(open);
     }
 

@@ -40,8 +40,6 @@ fn the_start_of_a_picture_shows_it_unless_a_member_has_changed_that() {
     };
     let told = || device.events.borrow().iter().filter(|it| matches!(it, Event::Legible { .. })).count();
     let start = &parts[0][..start_to_ask(&device).unwrap()];
-    assert_eq!(start.len() % 1024, 0, "a swarm learns the sketch's size only to a step");
-    assert_eq!(sketch_from(&start[..start.len() - 1024]), None, "no step is asked for in vain");
     let mut changed = start.to_vec();
     changed[1500] ^= 1;
     assert_eq!((sketch_from(&start[..1500]), sketch_from(&changed), told()), (None, None, 0));
@@ -53,6 +51,16 @@ fn the_start_of_a_picture_shows_it_unless_a_member_has_changed_that() {
     assert_eq!(start_to_ask(&device), Some(0));
     assert!(finish(&device, &parts) == original());
     assert_eq!(told(), 1);
+}
+
+#[test]
+fn what_is_asked_for_first_shows_a_swarm_no_more_than_the_stored_size() {
+    for (width, height) in [(800, 100), (800, 240), (800, 480)] {
+        let (device, parts) =
+            awaiting(&Packed::new(&Message::file("well.jpg", picture(width, height))).unwrap());
+        let stored = parts.iter().map(Bytes::len).sum::<usize>();
+        assert_eq!(start_to_ask(&device), Some((stored / 6).clamp(8 << 10, 16 << 10).min(stored / 5)));
+    }
 }
 
 #[test]
