@@ -180,6 +180,15 @@ impl Outbox {
         self.bytes
     }
 
+    /// Whether a backlog, or its urgent mail, will have left within so many bytes.
+    pub fn is_near_end(&self, bytes: usize) -> bool {
+        [Class::Newest, Class::Backlog].into_iter().any(|class| {
+            let ahead = || self.streams.values().filter(move |waiting| waiting.class <= class);
+            ahead().any(|waiting| waiting.class == class && waiting.last && !waiting.is_small)
+                && ahead().map(|waiting| waiting.bytes).sum::<usize>() <= bytes
+        })
+    }
+
     /// Streams with something to send: by class, and oldest first, so that one message is finished before the next begins.
     ///
     /// Among groups, the subscription that was fed last goes first, so a live post waits for no other group's backlog.

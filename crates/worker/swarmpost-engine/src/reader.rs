@@ -212,6 +212,10 @@ impl Reader {
                 reading.ask(tx, network, now, *mode == Receive::Push, newest, &self.cuts)?;
                 if reading.shared {
                     self.group_asked_at = now;
+                } else if !is_thin(network) && reading.backlog_due_at().is_some_and(|at| at <= now) {
+                    // After a failover, this keeps the way down busy while the groups' requests go up. On a thin link
+                    // its acknowledgments would hold those up, and with them live posts.
+                    reading.ask_for_backlog(tx, network, now)?;
                 }
             }
         }
@@ -269,13 +273,11 @@ impl Reader {
 /// A follower's live posts cannot wait. This is when `reading` lets the next go, if it does.
 fn groups_at(network: &Network, receive: Receive, reading: &Reading, last_at: Moment) -> Option<Moment> {
     let link = network.read_link()?;
-    // A handshake cannot time a fast link, nor one over TCP.
-    let is_thin = network.rates().down.map_or(link.least_rtt >= COPIES_FROM, |rate| rate < THIN_RATE);
     let sending =
         Duration::from_millis(network.rates().up.map_or(0, |rate| UP_BYTES_A_GROUP * 1000 / rate.max(1)));
     let gap = sending.clamp(link.least_rtt / GROUPS_A_ROUND_TRIP, link.least_rtt / 2);
     match () {
-        () if receive == Receive::Push || reading.shared || !is_thin => Some(Moment::default()),
+        () if receive == Receive::Push || reading.shared || !is_thin(network) => Some(Moment::default()),
         () if reading.awaits_newest(network) => None,
         // A link that has slowed, or a guard that has hung, is given no more until it has taken some.
         () if reading.is_filling_gap() => {
@@ -283,6 +285,12 @@ fn groups_at(network: &Network, receive: Receive, reading: &Reading, last_at: Mo
         }
         () => Some(Moment::default()),
     }
+}
+
+fn is_thin(network: &Network) -> bool {
+    // A handshake cannot time a fast link, nor one over TCP.
+    let is_distant = network.read_link().is_some_and(|link| link.least_rtt >= COPIES_FROM);
+    network.rates().down.map_or(is_distant, |rate| rate < THIN_RATE)
 }
 
 /// A second of the link, which keeps it busy while the backlog is asked for.

@@ -119,6 +119,12 @@ pub(crate) struct Request {
     pub started: Moment,
 }
 
+impl Request {
+    fn has_receipt(&self) -> bool {
+        self.routes.len() > 1 || self.is_claim
+    }
+}
+
 struct Flight {
     request: Request,
     /// The request's wait before the guard changed it. A busy guard names a long one, and later a shorter.
@@ -210,8 +216,8 @@ impl Requests {
             && self.unsent_requests().next().is_none();
         let is_lone = is_idle && is_first_try && !request.is_read && request.bytes <= PACKET_PAYLOAD_BYTES;
         let (stage, clock) = if is_lone { (Stage::Asked, now + link.rtt) } else { (Stage::Unsent, now) };
-        let has_receipt = request.routes.len() > 1 || request.is_claim;
-        let awaits_receipt = (is_lone || request.is_read && is_first_try && !link.tcp) && has_receipt;
+        let awaits_receipt =
+            (is_lone || request.is_read && is_first_try && !link.tcp) && request.has_receipt();
         self.flights.insert(
             stream,
             Flight {
@@ -597,10 +603,14 @@ impl Flight {
             }
             // Nobody waits on one part, and the others keep the link full meanwhile.
             Stage::Asked if !is_read && priority == Priority::Part => Some(clock + wait + 2 * link.rtt),
-            // If only the receipt was lost, the answer has come by then.
-            Stage::Asked if is_receipt_due && is_read && is_first && is_skipped => {
-                Some(clock + ANSWER_WAIT_MIN)
+            // TCP loses no receipt, so the guard has lost the request, unless the later one passed it on the way up.
+            Stage::Asked
+                if link.tcp && is_skipped && is_read && self.request.has_receipt() && !self.has_word =>
+            {
+                Some(clock + link.rtt + ANSWER_WAIT_MIN)
             }
+            // Receipts leave together, so this one's is seldom lost alone. The try stays open in case it was.
+            Stage::Asked if is_receipt_due && is_read && is_first && is_skipped => Some(clock + SLACK),
             Stage::Asked if is_receipt_due => Some(clock + self.least_wait(link, PROBE_GAP) + queued),
             Stage::Asked if !is_read => Some(clock + wait + queued),
             Stage::Asked if self.awaits_receipt && self.delivered && link.spoke => {

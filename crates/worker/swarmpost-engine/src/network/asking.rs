@@ -170,7 +170,7 @@ impl Network {
         let Sealed { duty, mut onion, request } = sealed;
         let (link, requests) = (self.slots.link(duty)?, &self.requests[place(duty)]);
         // A copy of a routine poll would double its cost, and one behind other requests would hold them up.
-        let is_awaited = !request.is_read || !link.has_answered;
+        let is_awaited = !request.is_read || !link.has_answered || request.priority == Priority::Backlog;
         let is_alone = requests.unsent_requests().next().is_none();
         onion.twice =
             is_awaited && is_alone && onion.payload.len() <= TWICE_BYTES_MAX && self.memory.copies_pay();

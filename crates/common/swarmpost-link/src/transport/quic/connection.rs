@@ -41,6 +41,8 @@ const URGENT_EXTRA_PACKETS: u64 = 1;
 const PACKET_OVERHEAD_BYTES: u64 = 40;
 /// On a link that holds less, parity delays the newest mail by as much as it saves.
 const PARITY_WINDOW_BYTES_MIN: u64 = 20 * 1024;
+/// On a shorter round trip, a backlog's last packets are sent again soon enough.
+const END_PARITY_RTT_MIN: Duration = Duration::from_millis(350);
 /// The most packets that go to the kernel at once.
 const SEGMENTS_MAX: usize = 32;
 
@@ -183,6 +185,7 @@ impl QuicMux {
             while let Some(copy) = self.copier.take_due(now) {
                 port::send_beside(&*self.socket, &self.connection, &copy);
             }
+            self.cover_end(now, outbox);
             if self.gathers_until > Some(now) {
                 return Ok(self.gathers_until);
             }
@@ -280,6 +283,22 @@ impl QuicMux {
             }
         }
         Ok(None)
+    }
+
+    /// Covers a backlog's last window with parity, since a packet that is lost there would come again after all the rest.
+    fn cover_end(&mut self, now: Instant, outbox: &Outbox) {
+        let mut flight = self.flight.state();
+        let window_bytes = flight.controller.window_bytes();
+        let is_near_end = self.end == End::Guard
+            && window_bytes >= PARITY_WINDOW_BYTES_MIN
+            && flight.round_trip.smoothed >= END_PARITY_RTT_MIN
+            && !self.streams.is_browser()
+            && !flight.controller.has_ceiling()
+            && outbox.is_near_end(window_bytes as usize);
+        if let Some(parity) = self.parity.set_near_end(is_near_end) {
+            flight.note_sent(now, parity.len(), false);
+            port::send_beside(&*self.socket, &self.connection, &parity);
+        }
     }
 
     /// Hands over as much as the window takes, and at most `packets`: of what is urgent, and of the rest.
