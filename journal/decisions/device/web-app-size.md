@@ -59,3 +59,16 @@ With the page's 105 kB or so, the first load is now 1.59 MB, and a language is u
 - **Splitting rarely used code off** would only move bytes, since an app that works offline must fetch them all.
 
 What is left to try, by estimate: one minified script for the page (40 kB), the browser's own Unicode normalisation (40 kB), and fewer parts of SQLite and zstd (20 kB).
+
+## A second look
+
+The first load had 1,621,254 bytes with its largest language, of which the core's module had 1,503,312. None of these is used.
+
+| trial | gain, in bytes |
+|---|---:|
+| brotli with blocks of 64 KiB; of 16 MiB; in its mode for fonts | 1,080; -6,542; 320 |
+| `wasm-opt` twice over; with `--gufa`; without removing arguments; flattened first | 1,892; 784; 484; -2,489 |
+| esbuild's minifier on each script and style sheet | 12,500 |
+| the page's modules as one minified script | 23,400 |
+
+The last two need a new tool in the build, and the browsers' tests import single modules. With the browser's own Unicode tables and without the curves' tables, the estimates still come to under the 121,000 that were lacking.

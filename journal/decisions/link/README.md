@@ -28,4 +28,5 @@
 - [Photos: fewer pixels, a better encoder, and a preview](photos.md)
 - [Sketches: every photo legible before any is finished](sketches.md)
 - [Sketches before reports, and what was not shipped for the tails](reports-and-tails.md)
+- [Two leaks taken back, and the ends of a catch-up](ends-and-blocks.md)
 - [How a browser reaches its guard](browser-carriers.md)

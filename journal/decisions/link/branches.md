@@ -83,6 +83,6 @@ A branch holds at most 1.3 MB on a thin link and 3 MiB on any, as slices did. `s
 - A guard answered a stray `Branch` from any node with a `Close`. The fuzzer's samples caught it.
 
 ## Left
-- A guard that belongs to a group sees more exactly where that group's urgent post was picked: one of two pages, where it saw one slice.
+- A guard that belongs to a group sees more exactly where that group's urgent post was picked: one of two pages, where it saw one slice. That was [taken back](ends-and-blocks.md).
 - On the cell, an urgent post waits for its group to be asked at all, which takes about a second for each group.
 - After a cut, one request brings all that is left of a backlog. If the guard loses that request, the text waits about 3 s while files fill the link.

@@ -16,7 +16,7 @@ The figure `Legible` hid both, since it waits for every report too. `PhotosLegib
 With 200 workers a class, photos went from 51.3 / 56.8 to 37.8 / 42.2 on `geo`, and from 40.6 / 55.5 to 31.8 / 41.9 on `edge`. With all other files it was 55.7 / 67.3 to 50.2 / 57.8, and 42.6 / 62.5 to 41.6 / 57.4. Everything did not move.
 On `edge` the p99 is the largest of eight mailboxes, which is 45% larger than their median.
 
-The price is that a member sees a sketch's size to 1 KiB, beside the photo's.
+The price is that a member sees a sketch's size to 1 KiB, beside the photo's. That was [taken back](ends-and-blocks.md).
 
 ## The first flight
 | the newest 50 of 300, 400 workers: p90 / p99 | `geo` | `edge` |
