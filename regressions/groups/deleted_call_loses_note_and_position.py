@@ -1,5 +1,5 @@
 """A worker asks a lead for help with a note and a position, deletes that call, and asks the registrar for help too.
-"An answer that waits to leave still does", and a caller "who had an earlier note or position keeps it" (docs/coordinator/roll-call.md).
+"An answer that waits to leave still does", and a caller "who had an earlier note or position keeps it" (docs/reference/roll-calls.md).
 First the answer is still unsent, as when offline. Then it is saved, and the second request is made on the worker's other device.
 
 --control: nothing is deleted.

@@ -1,6 +1,6 @@
 """A caller whose mailbox is full still gets a call for help, and is told of the mailbox.
 
-docs/coordinator/roll-call.md: "A full mailbox". The caller has fetched everything, which frees no quota.
+docs/reference/roll-calls.md: "A full mailbox". The caller has fetched everything, which frees no quota.
 Control: the same mail, under the usual quota.
 """
 

@@ -1,5 +1,5 @@
 """A worker answers "safe", and deletes the call. The admin sends a reminder. The worker must then be able to ask for
-help, as on 0.5.0: a deleted call is kept "so that your later answers still reach that caller" (docs/coordinator/roll-call.md).
+help, as on 0.5.0: a deleted call is kept "so that your later answers still reach that caller" (docs/reference/roll-calls.md).
 
 --control: the call is not deleted.
 """
