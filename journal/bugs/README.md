@@ -18,6 +18,7 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [K51: mail from before a sign-out or a revocation can lose its name](K51-earlier-mail-loses-its-name.md)
 - [K23 and N165: a process that was suspended, or had no link, stopped all sending](K23-one-process-stops-sending.md)
 - [In a storm a post takes over five seconds to reach followers](K30-hot-group-posts-late.md)
+- [N4820: in a storm, a ninth of a large group's followers had a post 6 to 19 s late](N4820-followers-lose-a-hot-member.md)
 - [A file for a full mailbox resumed after four minutes](K31-file-for-full-mailbox.md)
 - [One device can pass for many workers](K32-one-device-passes-for-many.md)
 - [A few large records kept new groups out of a shard for 400 days](K32-records-fill-a-shard.md)

@@ -44,6 +44,8 @@ pub enum Event {
     PeerUp(NodeId),
     /// It closed, or could not be opened. Frames sent before may have been lost.
     PeerDown(NodeId),
+    /// Whether the live connection to a node takes replies more slowly than they are written. A `PeerDown` ends that too.
+    PeerClogged(NodeId, bool),
     /// Something on a worker's link. Relays only.
     Link(LinkId, LinkEvent),
     /// A job has run.

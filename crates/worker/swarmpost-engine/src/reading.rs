@@ -276,6 +276,8 @@ impl Reading {
         }
         let priority = match fetch.span {
             Span::Before(_) => Priority::Backlog,
+            // A subscription that has been lost is owed its posts within seconds, so it passes a crowd at the guard.
+            _ if routine && follow && !is_live => Priority::Newest,
             _ if self.shared => Priority::Group,
             _ => Priority::Newest,
         };

@@ -7,6 +7,7 @@ mod fork;
 mod jobs;
 mod marking;
 mod pages;
+mod pause;
 mod reader;
 mod source;
 mod stream;
@@ -25,6 +26,7 @@ use swarmpost_wire::peer::CircuitId;
 
 use self::cache::Cache;
 use self::disk::DiskQueue;
+use self::pause::Pause;
 use self::reader::Reader;
 use self::stream::{Stream, unavailable};
 use self::task::Next;
@@ -64,6 +66,8 @@ pub struct Reads {
     pushes: VecDeque<CircuitKey>,
     /// Other such streams.
     ready: VecDeque<CircuitKey>,
+    /// Each middle whose link is clogged, with the streams whose turn has come meanwhile.
+    clogged: BTreeMap<NodeId, Vec<CircuitKey>>,
     blocked: BTreeSet<(Moment, CircuitKey)>,
     cache: Cache,
     disk: DiskQueue,
@@ -72,6 +76,9 @@ pub struct Reads {
     /// Subscriptions that the shard's leader has yet to hear of.
     newly_followed: Vec<(ShardId, Topics)>,
     next_review: Moment,
+    /// Whether a crowd waits to be started.
+    pub is_crowded: bool,
+    pause: Pause,
     /// When the middles were last given a sign of life. `None` while nobody follows.
     shown_alive_at: Option<Moment>,
 }
@@ -116,6 +123,11 @@ impl Reads {
     /// Whether the last review found a shard whose readers lack a read index.
     pub fn is_stale(&self) -> bool {
         self.audiences.values().any(|audience| audience.stale_since.is_some())
+    }
+
+    /// Until when no read should start, so that the subscriptions get their proof.
+    pub fn pause_ends_at(&self) -> Moment {
+        if self.pause.is_on { self.next_review } else { Moment::default() }
     }
 
     pub fn start(
@@ -174,7 +186,28 @@ impl Reads {
         Some(stream)
     }
 
+    pub fn set_clogged(&mut self, middle: NodeId, is_clogged: bool) {
+        match is_clogged {
+            true => _ = self.clogged.entry(middle).or_default(),
+            false => self.ready.extend(self.clogged.remove(&middle).into_iter().flatten()),
+        }
+    }
+
+    /// Sets a stream aside if its middle's link is clogged. One that has yet to answer goes on, or its reader would ask again.
+    fn holds(&mut self, key: CircuitKey) -> bool {
+        let Some((held, stream)) = self.clogged.get_mut(&key.0).zip(self.streams.get_mut(&key)) else {
+            return false;
+        };
+        let is_held = stream.has_answered && !stream.is_subscribed();
+        if is_held {
+            (stream.ready, stream.awaits_disk, stream.awaiting_freshness_since) = (true, false, None);
+            held.push(key);
+        }
+        is_held
+    }
+
     pub fn peer_down(&mut self, middle: NodeId) {
+        self.clogged.remove(&middle);
         let through = self.streams.range((middle, CircuitId(0))..=(middle, CircuitId(u64::MAX)));
         for key in through.map(|(&key, _)| key).collect::<Vec<_>>() {
             self.remove(key);
@@ -235,14 +268,18 @@ impl Reads {
         while spent < FLUSH_BYTES
             && let Some(key) = self.ready.pop_front()
         {
-            spent += TURN_BYTES + self.take_turn(cx, shards, totals, key, false);
+            if !self.holds(key) {
+                spent += TURN_BYTES + self.take_turn(cx, shards, totals, key, false);
+            }
         }
         // These have a share of their own, or streams that memory can serve would keep them from the disk.
         let (is_syncing, mut spent) = (shards.replicas.is_syncing(), 0);
         while spent < FLUSH_BYTES
             && let Some(key) = self.disk.next(is_syncing)
         {
-            spent += TURN_BYTES + self.take_turn(cx, shards, totals, key, true);
+            if !self.holds(key) {
+                spent += TURN_BYTES + self.take_turn(cx, shards, totals, key, true);
+            }
         }
         self.has_disk_turns = self.disk.is_wanted() && self.disk.has_room(is_syncing);
         while self.blocked.len() > BLOCKED_MAX
@@ -325,20 +362,26 @@ impl Reads {
         self.audiences
             .retain(|_, audience| !audience.followers.is_empty() || !audience.awaiting_freshness.is_empty());
         self.show_life(cx);
-        let (mut woken, mut closed) = (Vec::new(), Vec::new());
+        let (mut woken, mut closed, mut is_proof_late) = (Vec::new(), Vec::new(), false);
         for (&shard, audience) in &mut self.audiences {
             woken.append(&mut audience.awaiting_freshness);
             shards.replicas.follow(cx.now, shard, audience.topics());
             let applied = shards.held.get(&shard).and_then(Shard::serving).map(|ledger| ledger.applied());
             let is_wanted = |entry: &[u8]| Command::concerns(entry, |mailbox| audience.follows(mailbox));
-            match applied.map(|applied| {
-                shards.replicas.freshness_since(cx.now, shard, applied, Moment::default(), is_wanted)
-            }) {
+            let mut freshness_since = |since| {
+                applied
+                    .map(|applied| shards.replicas.freshness_since(cx.now, shard, applied, since, is_wanted))
+            };
+            if self.is_crowded && !audience.followers.is_empty() {
+                is_proof_late |= pause::is_proof_late(now, &mut freshness_since);
+            }
+            match freshness_since(Moment::default()) {
                 Some(Freshness::Fresh) => audience.stale_since = None,
                 Some(_) if now - *audience.stale_since.get_or_insert(now) < STALE_SUBSCRIPTION_MAX => {}
                 _ => closed.extend(audience.followers.iter().map(|&(_, key)| key)),
             }
         }
+        self.pause.review(now, is_proof_late);
         woken.into_iter().for_each(|key| self.wake(key));
         for key in closed {
             let Some(stream) = self.streams.get_mut(&key) else { continue };

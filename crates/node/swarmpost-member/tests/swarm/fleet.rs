@@ -49,6 +49,8 @@ pub struct Fleet {
 enum Work {
     Event(Event),
     Job(JobId, Job),
+    /// It has had its turn on the node's uplink.
+    Leave(Action),
 }
 
 pub struct Node {
@@ -66,6 +68,9 @@ pub struct Node {
     pub held_job: Option<(JobId, Job)>,
     /// How long a turn takes if it leaves work undone, and a job too, as on a machine that is short of CPU.
     pub full_turn: Duration,
+    /// Bytes a second, for all its frames in one queue. The node is not told how long that is.
+    pub uplink: Option<u64>,
+    uplink_free_at: Moment,
     network: Arc<swarmpost_map::Network>,
     runtime: MemoryDisk,
     member: Option<Member>,
@@ -111,6 +116,8 @@ impl Fleet {
                 holds_job_after: None,
                 held_job: None,
                 full_turn: Duration::ZERO,
+                uplink: None,
+                uplink_free_at: Moment(0),
                 network: signed.network.clone(),
                 runtime: MemoryDisk::new(),
                 member: None,
@@ -318,7 +325,19 @@ impl Fleet {
             &mut Context { now, me: id, network, keyring, random: &mut self.random, last_job, out: &mut out },
         );
         node.inline_reads += node.data.read_count() - reads;
-        out.into_iter().for_each(|action| self.act(id, action));
+        out.into_iter().for_each(|action| self.emit(id, action));
+    }
+
+    fn emit(&mut self, from: NodeId, action: Action) {
+        let node = self.nodes.get_mut(&from).unwrap();
+        let (Some(rate), Action::Send(_, _, frame)) = (node.uplink, &action) else {
+            return self.act(from, action);
+        };
+        let bytes = swarmpost_base::codec::encoded_len(frame) as u64;
+        node.uplink_free_at =
+            node.uplink_free_at.max(self.now) + Duration::from_micros(bytes * 1_000_000 / rate);
+        self.queued += 1;
+        self.queue.insert((node.uplink_free_at, self.queued), (from, node.boots, Work::Leave(action)));
     }
 
     fn act(&mut self, from: NodeId, action: Action) {
@@ -368,6 +387,10 @@ impl Fleet {
                 let event = match work {
                     Work::Event(event) => event,
                     Work::Job(id, job) => Event::JobDone(id, job()),
+                    Work::Leave(action) => {
+                        self.act(to, action);
+                        continue;
+                    }
                 };
                 self.call(to, |member, cx| member.handle(cx, event));
             }

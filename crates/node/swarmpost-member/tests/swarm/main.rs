@@ -1,6 +1,7 @@
 //! Real members on disks in memory, asked through real onions.
 
 mod catch_up;
+mod clogs;
 mod cold;
 mod cursors;
 mod expiry;

@@ -121,7 +121,7 @@ async fn accept(link: &Link, mut offer: Open) -> io::Result<Open> {
 async fn carry(link: &Link, Open { stamp, remote, stream }: Open) -> io::Result<Open> {
     let stream = Shared(Mutex::new(stream));
     let mut moving = pin!(async {
-        tokio::try_join!(link.read_frames(&stream), write_frames(link, &stream))
+        tokio::try_join!(link.read_frames(&stream), write_frames(link, &stream), report_clogs(link))
             .expect_err("reading and writing end only by failing")
     });
     let mut overflowed = pin!(link.live.overflowed());
@@ -144,6 +144,15 @@ async fn write_frames(link: &Link, stream: &Shared) -> io::Result<()> {
     loop {
         link.live.filled().await;
         link.write_batch(&link.live, stream).await?;
+    }
+}
+
+async fn report_clogs(link: &Link) -> io::Result<()> {
+    loop {
+        for is_clogged in [true, false] {
+            link.live.until_clogged_is(is_clogged).await;
+            link.report(Event::PeerClogged(link.peer, is_clogged)).await;
+        }
     }
 }
 

@@ -2,6 +2,7 @@
 //!
 //! They leave in order, with one exception. When a crowd catches up, its large replies can be seconds of work, so they
 //! wait aside, and whatever belongs to none of their circuits goes first: pushes, first replies, pings and Raft.
+//! Those could be seconds of work too, so the node is told when replies pile up, and a member then holds its crowd back.
 
 use std::collections::{HashMap, VecDeque};
 use std::io;
@@ -24,12 +25,15 @@ const ASIDE_FRAMES_MAX: usize = 256 * 1024;
 const LARGE_BYTES_MIN: usize = 4096;
 /// How much of the large replies goes into one write, and so how much a small frame waits behind.
 const TURN_BYTES: usize = 128 * 1024;
+/// So much behind an unfinished write clogs the connection. It keeps the socket fed while the node hears that it is clear.
+const CLOGGED_BYTES_MIN: usize = 64 * 1024;
 
 #[derive(Default)]
 pub struct Queue {
     state: Mutex<State>,
     filled: Notify,
     overflow: Notify,
+    clog_changed: Notify,
 }
 
 #[derive(Default)]
@@ -41,11 +45,16 @@ struct State {
     circuits_aside: HashMap<CircuitId, usize>,
     writing: bool,
     overflowed: bool,
+    is_clogged: bool,
 }
 
 impl State {
     fn is_empty(&self) -> bool {
         self.batch.is_empty() && self.aside.is_empty()
+    }
+
+    fn is_long(&self) -> bool {
+        self.batch.len() + self.aside_bytes >= CLOGGED_BYTES_MIN
     }
 
     fn push(&mut self, frame: &PeerFrame) -> Option<CircuitId> {
@@ -97,7 +106,19 @@ impl Queue {
         if state.is_empty() {
             self.filled.notify_one();
         }
-        state.push(frame)
+        let reset = state.push(frame);
+        if !state.is_clogged && state.writing && state.is_long() && matches!(frame, PeerFrame::Back(..)) {
+            state.is_clogged = true;
+            self.clog_changed.notify_one();
+        }
+        reset
+    }
+
+    /// Returns once the connection is clogged with replies, or once it is not.
+    pub async fn until_clogged_is(&self, is_clogged: bool) {
+        while lock(&self.state).is_clogged != is_clogged {
+            self.clog_changed.notified().await;
+        }
     }
 
     /// Returns once there is something to send.
@@ -123,7 +144,12 @@ impl Queue {
     }
 
     pub fn written(&self) {
-        lock(&self.state).writing = false;
+        let mut state = lock(&self.state);
+        state.writing = false;
+        if state.is_clogged && !state.is_long() {
+            state.is_clogged = false;
+            self.clog_changed.notify_one();
+        }
     }
 
     /// Drops everything, and says whether there was anything.

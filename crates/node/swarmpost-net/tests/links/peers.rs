@@ -7,7 +7,7 @@ use swarmpost_base::NodeId;
 use swarmpost_map::Contact;
 use swarmpost_net::{Calls, Listener, PeerLinks, Services, call};
 use swarmpost_service::{Event, Peers, STALL_MAX};
-use swarmpost_wire::peer::{Channel, PeerFrame};
+use swarmpost_wire::peer::{Back, Channel, CircuitId, PeerFrame};
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 
@@ -202,6 +202,21 @@ async fn frames_for_a_peer_that_does_not_read_are_dropped_with_notice() {
         a.links.send(b.id, Channel::Live, &megabyte);
     }
     a.expect_down().await;
+}
+
+#[tokio::test]
+async fn a_node_hears_when_its_replies_pile_up_and_when_they_have_gone() {
+    let (mut a, mut b) = pair(true);
+    a.expect_up().await;
+    let reply = PeerFrame::Back(CircuitId(1), Back::Reply { sealed: vec![0; 2048].into(), last: false });
+    // The peer takes no event, so it soon stops reading.
+    while a.events.is_empty() {
+        (0..16).for_each(|_| a.links.send(b.id, Channel::Live, &reply));
+        tokio::task::yield_now().await;
+    }
+    assert!(matches!(next(&mut a.events).await, Event::PeerClogged(peer, true) if peer == b.id));
+    tokio::spawn(async move { while b.events.recv().await.is_some() {} });
+    assert!(matches!(next(&mut a.events).await, Event::PeerClogged(_, false)));
 }
 
 #[tokio::test]

@@ -156,6 +156,23 @@ fn a_worker_does_not_probe_a_guard_that_has_said_it_holds_the_rest() {
 }
 
 #[test]
+fn a_follower_that_loses_its_member_passes_the_groups_onions_that_its_guard_holds() {
+    for member in 0..5 {
+        let Scene { mut world, alice, bob, hot, .. } = Scene::new(1);
+        world.set_profile(bob, Profile { loss: 0.0, ..Profile::MOBILE });
+        world.set_online(bob, true);
+        world.run(10 * SECOND);
+        world.hold_groups_onions(MINUTE);
+        world.kill(world.nodes(NodeRole::Storage)[member]);
+        world.command(alice, |tx| tx.post(&hot, Message::text("more"), None)).unwrap();
+        await_outbox(&mut world, alice, 10 * SECOND);
+        wait(&mut world, "the post", 5 * SECOND, |world| {
+            world.look(bob, |tx| tx.history(&hot, None, 10)).iter().any(|entry| entry.message.text == "more")
+        });
+    }
+}
+
+#[test]
 fn a_poller_gets_forty_long_posts_for_no_more_onions_than_one() {
     let onions = [1, 40].map(|posts| {
         let Scene { mut world, alice, bob, hot, .. } = Scene::new(1);
