@@ -18,3 +18,4 @@
 - [One level of the protocol](one-level.md)
 - [A copy is no witness](a-copy-is-no-witness.md)
 - [A fleet from one file](fleet-from-one-file.md)
+- [Room for a longer retention](room-for-retention.md)

@@ -17,7 +17,7 @@ const PURPOSE: &str = "swarmpost operator's fact 1";
 pub struct Fact {
     /// The key that signed it.
     pub signer: PublicKey,
-    /// The signer's clock, or else just after the latest fact that the signer had. It orders rivals, and nothing else.
+    /// The signer's clock, or else just after the latest fact that the signer had. It orders rivals, and decides nothing else.
     pub at: WallTime,
     /// Kept encoded, so that a release passes on the kinds that it does not know.
     decision: Bytes,

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use swarmpost_base::{NodeId, PublicKey, ShardId};
+use swarmpost_base::{NodeId, PublicKey, ShardId, WallTime};
 use swarmpost_map::{About, Contact, Departure, Host, Network, NodeCard, NodeRecord, PassRecord, Roster};
 
 use crate::settings::{self, Claim};
@@ -177,6 +177,17 @@ impl Rulings {
             Setting::Retention(time) if time < roster.policy.retention => Some(time),
             _ => None,
         }
+    }
+
+    /// Each retention that has been decided, and when, the earliest first.
+    pub fn retentions(&self) -> Vec<(WallTime, Duration)> {
+        let decided = self.claims.iter().filter(|claim| claim.is_decided());
+        let mut all = Vec::from_iter(decided.filter_map(|claim| match claim.setting {
+            Setting::Retention(time) => Some((claim.fact.at, time)),
+            _ => None,
+        }));
+        all.sort();
+        all
     }
 
     /// The decision that gives `setting` its value, in place of all in hand.

@@ -26,6 +26,7 @@ mod released;
 mod remedies;
 mod reseating;
 mod restart;
+mod retention;
 mod seeking;
 mod session;
 mod setup;
@@ -135,7 +136,7 @@ pub enum NetworkCommand {
         /// The pace of all copies to new members from one site to another [at first: 50000000]
         #[arg(long, value_name = "BYTES")]
         site_copy_bytes_per_second: Option<std::num::NonZeroU64>,
-        /// Go ahead with a shorter retention, which deletes older mail that is still waiting
+        /// Go ahead with a shorter retention, which deletes older mail that is still waiting, or a longer one for which the disks have no room
         #[arg(long)]
         yes: bool,
     },

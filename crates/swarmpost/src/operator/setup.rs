@@ -121,10 +121,12 @@ pub async fn set(
     let Settings { retention, replace_after, mailbox_bytes, copy_bytes_per_second } = settings;
     session.merge(Exit::Unknown).await?;
     let before = session.network().await?;
-    if let Some(wanted) = retention.filter(|_| !confirmed) {
+    if let Some(wanted) = retention {
         // Another folder's longer retention may be among the facts, and not yet in a signed map.
         let present = session.ruled_roster().await?.policy.retention;
-        if wanted < present {
+        if wanted > present {
+            super::retention::check_room(&mut session, (present, wanted), confirmed, output).await?;
+        } else if wanted < present && !confirmed {
             return Err(Exit::Refused.because(format!(
                 "mail now waits for {}. All that is older than {} would be deleted, read or not. To accept that, add --yes.",
                 words::time(present),
