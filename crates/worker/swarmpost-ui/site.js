@@ -7,6 +7,8 @@ import { dirname, join, relative } from "node:path";
 import { promisify } from "node:util";
 import { brotliCompress, constants, gzipSync } from "node:zlib";
 
+import { shortKey } from "./page/short-key.js";
+
 const [bound, languages, out] = process.argv.slice(2);
 
 /** The service worker adds it as a header. Guards are at any address, and only the core's worker dials them. */
@@ -65,6 +67,13 @@ for (const path of [...files.keys()].filter((path) => path.endsWith(".js"))) {
   // Only comments that have their lines to themselves, which needs no parser.
   put(path, take(path).replace(/^ *(\/\/.*|\/\*\*((?!\*\/)[^])*\*\/)\n/gm, ""));
 }
+for (const path of [...files.keys()].filter((path) => /^languages\/.*json$/.test(path))) {
+  const entries = Object.entries(JSON.parse(take(path)));
+  const short = Object.fromEntries(entries.map(([english, forms]) => [shortKey(english), forms]));
+  if (Object.keys(short).length < entries.length)
+    throw new Error("two sentences have one short key; reword the new one");
+  put(path, JSON.stringify(short));
+}
 const [head, body] = take("app/screens.html").split("<!-- The body -->");
 const preloads = [...imports("main.js")].map((path) => `<link rel="modulepreload" href="${path}" />\n`).join("");
 put(
@@ -74,6 +83,10 @@ put(
     .replace("</head>", `${head}${preloads}$&`)
     .replace("</body>", `${body}$&`),
 );
+// Nothing in the page depends on how its lines are indented.
+for (const path of [...files.keys()].filter((path) => /\.(js|html|css)$/.test(path))) {
+  put(path, take(path).replace(/^\s+/gm, ""));
+}
 const worker = take("app/service-worker.js");
 const hash = (/** @type {Buffer} */ data) => `sha256-${createHash("sha256").update(data).digest("base64")}`;
 const hashes = Object.fromEntries(

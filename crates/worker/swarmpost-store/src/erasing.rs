@@ -69,9 +69,16 @@ impl Database {
     /// Moves all commits into the main file, and empties the log.
     pub fn empty_log(&self) -> Result<()> {
         // A checkpoint that others have held up says so in its row, and not as an error.
-        match self.connection.query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |found| found.get(0))? {
-            true => Err(Error::Sql(rusqlite::Error::SqliteFailure(ffi::Error::new(ffi::SQLITE_BUSY), None))),
-            false => Ok(()),
+        // The web app's SQLite has no such log, and gives no row.
+        match self
+            .connection
+            .query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |found| found.get(0))
+            .optional()?
+        {
+            Some(true) => {
+                Err(Error::Sql(rusqlite::Error::SqliteFailure(ffi::Error::new(ffi::SQLITE_BUSY), None)))
+            }
+            Some(false) | None => Ok(()),
         }
     }
 

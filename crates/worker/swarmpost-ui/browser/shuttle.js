@@ -15,7 +15,7 @@ const PATIENCE_MILLISECONDS = 60_000;
 /** The shared numbers: where the store is, and where it is wanted. */
 const [PLACE, WISH] = [0, 1];
 const [HOME, BROWSER, ON_ITS_WAY] = [0, 1, 2];
-/** Where a database says that it has a log. A home's does. */
+/** Where a database says that it has a log. A home's does, and the app's cannot. */
 const LOG_VERSIONS = 18;
 const KEY_SCRIPT = `import sqlite3, sys
 with sqlite3.connect(sys.argv[1]) as keys:
@@ -87,7 +87,7 @@ async function serve({ home, numbers }) {
     async store() {
       // The home's owner may take a moment to close it.
       while (existsSync(`${store}-wal`)) await setTimeout(5);
-      return readFileSync(store);
+      return readFileSync(store).fill(1, LOG_VERSIONS, LOG_VERSIONS + 2);
     },
     async given(request) {
       ["-wal", "-shm"].forEach((suffix) => rmSync(store + suffix, { force: true }));

@@ -1,5 +1,7 @@
 // The worker's language. The English words are the keys of the catalogues in `swarmpost-languages`.
 
+import { shortKey } from "./short-key.js";
+
 /** Each as its speakers call it. */
 export const LANGUAGES = {
   en: "English",
@@ -47,6 +49,9 @@ const numbers = new Intl.NumberFormat(locales);
 const rules = new Intl.PluralRules([language, "fr"]);
 const forms = PLURAL_FORMS.filter((form) => Object(rules.resolvedOptions().pluralCategories).includes(form));
 
+/** @type {(english: string) => string[] | undefined} */
+const lookUp = (english) => catalogue.get(english) ?? catalogue.get(shortKey(english));
+
 /** @param {number} number */
 export const digits = (number) => numbers.format(number);
 
@@ -68,7 +73,7 @@ function fill(words, values) {
  * @param {Record<string, string | number>} [values] What takes their places.
  */
 export function t(english, values = {}) {
-  return fill(catalogue.get(english)?.[0] ?? english, values);
+  return fill(lookUp(english)?.[0] ?? english, values);
 }
 
 /**
@@ -79,7 +84,7 @@ export function t(english, values = {}) {
  * @param {Record<string, string | number>} [values]
  */
 export function plural(count, one, other, values = {}) {
-  const known = catalogue.get(one);
+  const known = lookUp(one);
   const words = known?.[forms.indexOf(rules.select(count))] ?? known?.at(-1) ?? (count === 1 ? one : other);
   return fill(words, { count, ...values });
 }
