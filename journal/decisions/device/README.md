@@ -8,6 +8,7 @@
 - [The web app: one page, and the core in a browser](web-app.md)
 - [The web app's first load: compile for the compressor](web-app-size.md)
 - [The web app's catch-up: what a page cannot see](web-app-catch-up.md)
+- [The courier on a phone](courier-on-a-phone.md)
 - [Reshaping the client](client-reshape.md)
 - [One owner for a home](one-owner.md)
 - [One feed of news, and tokens](feed.md)

@@ -45,6 +45,25 @@ The module grows, and what crosses the link shrinks. These were each tried again
 
 With the page's 105 kB or so, the first load is now 1.59 MB, and a language is up to 23 kB more. **That still misses the target.** A browser test fails above 1.64 MB.
 
+## Paying for the courier
+
+The courier's five requests added about 34 kB to the core, and its page code and words about 10. That made 1,663,949 bytes with the largest language, which the test does not allow. These brought it to 1,637,071, while the core had some other work merged.
+
+| change | gain by brotli | how measured |
+|---|---:|---|
+| catalogues keyed by a 30-bit hash of the English, and not by the English | 6,400 | the largest, in the build |
+| SQLite without its write-ahead log, which the app never used | 6,200 | SQLite linked alone |
+| SQLite without date functions, and three smaller parts | 5,500 | the same |
+| no hoisting or strength reduction in C's loops | 3,700 | the same |
+| no indentation in scripts, markup and styles | 2,800 | those files |
+| zstd without its "double fast" search, and no `Delete` request for a button of that name | not measured alone | |
+
+The codecs also shrank, by 19 kB. What the loops cost SQLite and zstd in time was not measured.
+The first build failed to link, since SQLite without date functions calls `gmtime` for `CURRENT_TIME`.
+
+Not used: no inlining of functions with frames gains 100 bytes in SQLite, and no inlining at all 1,200. Catalogues with no keys at all would gain 4,700 more, but the page would need its sentences numbered.
+The largest part left is `BTreeMap`, at 5,382 functions and about 150 kB when compressed alone.
+
 ## What it costs
 
 - A panic in the app says only "unreachable". The build script says how to get the message back.

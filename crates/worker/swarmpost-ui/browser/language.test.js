@@ -86,6 +86,11 @@ for (const locale of ["ar-SD", "es-CO", "fr-CD", "ht-HT", "sw-KE", "uk-UA"]) {
     await button(say("Me")).click();
     await page.locator("#me .language p").waitFor();
     await look("me");
+    await button(say("Mail by courier")).click();
+    await page.locator("#courier[open]").waitFor();
+    await look("courier");
+    await page.getByText(say("I am the driver")).click();
+    await look("driver");
   });
 }
 

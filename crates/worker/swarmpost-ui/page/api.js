@@ -150,6 +150,7 @@ import { shell } from "./shell.js";
  * @property {Unqueued[]} unqueued
  * @property {import("./roll-calls.js").RollCall[]} roll_calls
  * @property {import("./needs.js").Need[]} needs
+ * @property {import("./courier.js").Delay | null} courier
  * @property {number} change
  * @property {string} address
  * @property {boolean} online

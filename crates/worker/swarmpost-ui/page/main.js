@@ -4,6 +4,7 @@ import { showBoard } from "./board.js";
 import { withUnsent } from "./composer.js";
 import { showConversations } from "./conversations.js";
 import { fromCore } from "./core-words.js";
+import { showCourier } from "./courier.js";
 import { showDevices } from "./devices.js";
 import { showDialogs } from "./dialogs.js";
 import { attempt, find } from "./dom.js";
@@ -41,7 +42,11 @@ const draw = attempt(async () => {
   const unread = state.conversations.filter((conversation) => conversation.unread > 0).length;
   document.title = unread ? `(${unread}) Swarmpost` : "Swarmpost";
   showConversations(conversations, key);
-  showRollCalls(state.roll_calls, open);
+  const isByCourier = !!state.courier && !state.online;
+  showRollCalls(
+    state.roll_calls.map((one) => ({ ...one, isByCourier })),
+    open,
+  );
   showBoard(state);
   showNeeds(state.needs);
   showHits(state.change);
@@ -49,6 +54,7 @@ const draw = attempt(async () => {
   showStatus(state, trouble);
   showDialogs(state, open);
   showDevices(state);
+  showCourier(state);
   showTimer(open);
   await Promise.all([showThread(open, state.address), showOwed(state, open), showStaff(state)]);
 });

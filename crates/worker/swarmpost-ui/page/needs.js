@@ -29,11 +29,11 @@ export function showNeeds(latest) {
   button.hidden = needs.length === 0;
   button.textContent = t("What needs me ({count})", { count: needs.length });
   if (button.hidden) dialog.close();
-  showAll(list, dialog.open ? needs : [], draw);
+  showAll(list, dialog.open ? needs : [], drawNeed);
 }
 
 /** @param {Need} need */
-function draw({ kind, key, name, count: many, row, text, roll_call }) {
+export function drawNeed({ kind, key, name, count: many, row, text, roll_call }) {
   const what = {
     help: plural(many, "{count} in need of help", "{count} in need of help"),
     mailbox_full: t("Your mailbox is full"),
@@ -43,7 +43,7 @@ function draw({ kind, key, name, count: many, row, text, roll_call }) {
     refused: plural(many, "{count} refused message", "{count} refused messages"),
   }[kind];
   const onclick = () => {
-    dialog.close();
+    item.closest("dialog")?.close();
     if (kind === "help" && roll_call) return openBoard(roll_call);
     if (kind === "mailbox_full") return find("button", "make-room").click();
     if (row !== null) aimAt(key, row);
@@ -51,7 +51,8 @@ function draw({ kind, key, name, count: many, row, text, roll_call }) {
   };
   const about = kind === "mailbox_full" ? [t("Make room")] : [name, postWords(text)];
   const lines = [make("strong", { className: "warning" }, what), ...about.map((line) => make("bdi", {}, line))];
-  return make("li", {}, make("button", { type: "button", onclick }, ...lines));
+  const item = make("li", { className: "need" }, make("button", { type: "button", onclick }, ...lines));
+  return item;
 }
 
 button.onclick = () => {

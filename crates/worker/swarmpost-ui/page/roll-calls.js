@@ -16,6 +16,7 @@ import { playButton } from "./voice.js";
  * @typedef {{outdated: boolean, state: AnswerState, leaves_at: number | null, reason: string | null}} Fate
  *
  * @typedef {object} RollCall
+ * @property {boolean} [isByCourier] The page adds whether the device has no link, and has been using a courier.
  * @property {number} number
  * @property {string} key
  * @property {string | null} group
@@ -160,9 +161,10 @@ function standing(one) {
   if (yours) return one.as_of ? t("No call for help {when}.", { when }) : t("No answers have been fetched.");
   if (one.open && answer?.state === "saved") return answer.needs_help ? t("Your call for help stands.") : "";
   if (!answer) return "";
+  const byCourier = one.isByCourier && t("Not confirmed yet: it goes in each file that you pack for the driver.");
   const fate = {
-    waiting: t("It leaves by {time}.", { time: time((answer.leaves_at ?? 0) + 60_000) }),
-    queued: t("Not sent yet: keep this open."),
+    waiting: byCourier || t("It leaves by {time}.", { time: time((answer.leaves_at ?? 0) + 60_000) }),
+    queued: byCourier || t("Not sent yet: keep this open."),
     withheld: t("Not sent, since the caller is revoked."),
     refused: t("Refused: {reason}.", { reason: fromCore(answer.reason ?? "") }),
     saved: t("That is saved for them."),

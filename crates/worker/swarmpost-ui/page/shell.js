@@ -58,6 +58,7 @@ export const shell = {
   async wipe() {
     /** @type {string[]} */
     const staying = await (await request("wipe", { method: "POST" })).json();
+    indexedDB.deleteDatabase("courier");
     const text = [t("This device is wiped."), ...staying.map((path) => t("{path} stays.", { path }))].join("\n");
     // What was shown is still in this page's memory.
     window.onbeforeunload = null;
@@ -65,8 +66,16 @@ export const shell = {
   },
 
   async call(name, fields) {
-    const [headers, body] = [{ "Content-Type": "application/json" }, JSON.stringify({ name, with: fields })];
-    return (await request("call", { method: "POST", headers, body })).json();
+    const files = Object.entries(fields).filter(([, value]) => value instanceof Uint8Array);
+    const others = Object.entries(fields).filter(([, value]) => !(value instanceof Uint8Array));
+    const json = JSON.stringify({ name, with: Object.fromEntries(others) });
+    if (files.length === 0) {
+      const headers = { "Content-Type": "application/json" };
+      return (await request("call", { method: "POST", headers, body: json })).json();
+    }
+    const body = new FormData();
+    for (const [field, value] of [["call", json], ...files]) body.append(field, new Blob([value]));
+    return (await request("call-with-bytes", { method: "POST", body })).json();
   },
 
   keepDraftFile: (key, file) => postForm(`drafts/${key}`, { text: "", file, asPhoto: false, urgent: false }),

@@ -11,7 +11,9 @@ use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
 use swarmpost_client::requests::{self as ask, Overview, Who};
 use swarmpost_client::social::{Preparation, parse_key};
-use swarmpost_client::{Call, Downloads, Error, Handle, Home, Message, PHOTO_FILE_BYTES_MAX, Row, Value};
+use swarmpost_client::{
+    Call, Downloads, Error, Handle, Home, Message, PHOTO_FILE_BYTES_MAX, Request, Row, Value,
+};
 use tokio::sync::{Notify, Semaphore, watch};
 
 /// How long a request for the state waits for a change.
@@ -51,6 +53,7 @@ pub(crate) fn routes(client: Handle, folder: PathBuf) -> (Router, impl Future<Ou
     let router = Router::new()
         .route("/api/state", get(state))
         .route("/api/call", post(call))
+        .route("/api/call-with-bytes", post(call_with_bytes))
         .route("/api/conversations/{key}", post(send))
         .route("/api/drafts/{key}", post(keep_draft_file))
         .route("/api/unqueued/{id}/file", get(unqueued_file))
@@ -98,7 +101,26 @@ async fn state(State(app): Shared, Query(seen): Query<Seen>) -> Result<Json<Opti
 }
 
 async fn call(State(app): Shared, Json(call): Json<Call>) -> Result<Json<Value>, Failure> {
-    blocking(move || Ok(app.client.call_by_name(call)?)).await.map(Json)
+    let work = move || {
+        if call.name == ask::CourierPack::NAME {
+            app.client.queue_unqueued()?;
+        }
+        Ok(app.client.call_by_name(call)?)
+    };
+    blocking(work).await.map(Json)
+}
+
+/// For a request with whole files in it, which as JSON would take 32 times their size in memory.
+/// The form's first field is the request, and the others are its fields that are bytes.
+async fn call_with_bytes(app: Shared, mut form: Multipart) -> Result<Json<Value>, Failure> {
+    let malformed = || Failure(StatusCode::BAD_REQUEST, "that is no request".to_owned());
+    let first = form.next_field().await?.ok_or_else(malformed)?.bytes().await?;
+    let mut request = Json::<Call>::from_bytes(&first).map_err(|_| malformed())?;
+    let fields = request.with.as_map_mut().ok_or_else(malformed)?;
+    while let Some(field) = form.next_field().await? {
+        fields.push((field.name().unwrap_or_default().into(), Value::Bytes(field.bytes().await?.into())));
+    }
+    call(app, request).await
 }
 
 /// Once this has answered, the message depends neither on the page nor on this process.

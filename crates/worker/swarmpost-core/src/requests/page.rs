@@ -46,6 +46,8 @@ pub struct Overview {
     pub roll_calls: Vec<SafetyCall>,
     /// See [`super::ListNeeds`].
     pub needs: Vec<Need>,
+    /// See [`super::GetCourier`].
+    pub courier: Option<super::Delay>,
 }
 
 /// A message that has yet to be queued.
@@ -90,6 +92,7 @@ controls!(
                 conversations: tx.conversations()?,
                 roll_calls: tx.safety_calls().list()?,
                 needs: tx.needs()?,
+                courier: tx.courier().delay()?,
                 unqueued: tx.unqueued()?.into_iter().map(addressed).collect::<Result<_>>()?,
             })
         })

@@ -122,6 +122,7 @@ export function lock() {
 export async function wipe() {
   tabs.postMessage("close");
   await close();
+  indexedDB.deleteDatabase("courier");
   const root = await navigator.storage.getDirectory();
   for (let tries = 1; ; tries++) {
     const error = await root.removeEntry("home", { recursive: true }).catch((error) => error);

@@ -182,6 +182,12 @@ function prepareWaiting() {
   return preparing.then(() => void (!isClosed && revision !== device.revision() && wake()));
 }
 
+/** A courier moves mail as a link does. */
+async function prepareForCourier() {
+  await prepareWaiting();
+  if (lacksCodecs) device.pass_files();
+}
+
 async function lookAround() {
   setInterval(measureRoom, RETRY_MILLISECONDS);
   for (; !isClosed; await pause(RETRY_MILLISECONDS)) await prepareWaiting();
@@ -237,12 +243,14 @@ answer(
     async call(call) {
       const isAccept = call.name === "Accept";
       if (!isAccept && ask("FollowsUnqueued", { call })) await prepareWaiting();
+      if (call.name === "CourierPack") await prepareForCourier();
       try {
         // A file that the worker takes back to edit must not go by itself.
         if (call.name === "GetUnqueuedText") setAsideFile(call.with.id);
         return device.call(call);
       } finally {
-        if (revision !== device.revision()) wake();
+        // A courier's requests start work without changing the store.
+        if (revision !== device.revision() || call.name.startsWith("Courier")) wake();
         if (isAccept || call.name === "KeepLocation") prepareWaiting();
       }
     },
