@@ -18,6 +18,7 @@ export { isDriving };
  * @property {number} answers_saved
  * @property {number} received
  * @property {number} unanswered
+ * @property {number} files_left How many messages have a file that did not fit.
  * @property {boolean} has_more
  * @property {boolean} is_repeat
  * @property {boolean} is_damaged
@@ -102,7 +103,9 @@ submitsOnce(find("form", "pack-form"), async () => {
 });
 
 /** @param {Opened} file */
-function account({ saved, answers_saved, received, unanswered, has_more, is_repeat, is_damaged, is_map_new }) {
+function account(file) {
+  const { saved, answers_saved, received, unanswered, is_repeat, is_damaged, is_map_new } = file;
+  const hasMore = file.has_more || file.files_left > 0;
   const came = received
     ? plural(received, "{count} message has come.", "{count} messages have come.")
     : t("The file has brought no new message.");
@@ -123,7 +126,7 @@ function account({ saved, answers_saved, received, unanswered, has_more, is_repe
         ),
       ),
     answers_saved && line(t("Your answer to the roll call is now saved in the network.")),
-    has_more && warning(t("More mail waits than the file had room for. Choose a larger size for the next one.")),
+    hasMore && warning(t("More mail waits than the file had room for. Choose a larger size for the next one.")),
     !is_damaged && unanswered && warning(t("Some answers are missing. Nothing is lost: the next file asks again.")),
     unanswered && is_map_new && line(t("The driver has brought a newer map of the network.")),
   ]);
