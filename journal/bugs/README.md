@@ -4,6 +4,7 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 
 ## Open
 
+- [N4842: a sync that was cut vouches for groups that it had not read](N4842-cut-sync-vouches-for-groups.md)
 - [N4600: once, a returning node's hand-over did not end within a minute](N4600-hand-over-did-not-end.md)
 - [A read guard can mark a mailbox's reader, and one node can guess from timing](K34-marking-and-timing.md)
 - [Retired directory keys can deceive a worker who missed the hand-over](K38-retired-directory-keys.md)
@@ -856,6 +857,8 @@ The older bugs above are not counted. Fixes caused 79 of the new ones: N2061, N2
 - [N4489: a revision of a message that has gone from its sender's device forgets its timer and urgency](N4489-late-revision-forgets-timer.md)
 - [N4490: a withdrawal without a letter hid a message that another device had sent](N4490-withdrawal-of-anothers-send.md)
 - [N4620: a restarted member told systemd that it had started, before it had caught up](N4620-systemd-is-told-too-early.md)
+- [N4840: by courier, a signed-out device's mail bore its owner's name](N4840-courier-names-a-thief.md)
+- [N4841: a courier called mail complete while a message waited for its file](N4841-courier-hides-a-waiting-file.md)
 
 ## Without a number
 

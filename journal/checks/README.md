@@ -31,3 +31,4 @@
 - [Other places with the mistakes of N1801 to N1807](other-places-swarms.md)
 - [Checking the mechanisms of 0.7.0 in pairs](mechanisms-of-0.7.0.md)
 - [Checking corrections, receipts, held backlogs and quiet swarms in pairs](corrections-and-backlogs.md)
+- [Checking the courier and the fleet's inventory from outside](courier-and-inventory.md)

@@ -156,6 +156,12 @@ fn account(opened: &Opened) -> String {
     if opened.has_more {
         text += "\nMore mail waits than the file had room for. The next trip goes on; `pack --size` makes more room.";
     }
+    if opened.files_left > 0 {
+        text += &format!(
+            "\nBut {} with a file will be printed only when all of that has come. The next trip goes on; `pack --size` makes more room.",
+            count(opened.files_left, "message")
+        );
+    }
     if opened.unanswered > 0 {
         text += &format!(
             "\nThe file lacks the answer to {}. Nothing is lost: the next file asks again.",

@@ -3,6 +3,7 @@
 mod changes;
 mod costs;
 mod members;
+mod untold;
 mod weeks;
 
 use bytes::Bytes;

@@ -46,6 +46,8 @@ pub struct Opened {
     pub unanswered: u64,
     /// Whether some mailbox had more mail than there was room for.
     pub has_more: bool,
+    /// How many messages still lack some of their file, other than those that wait to be asked for.
+    pub files_left: u64,
     /// Whether all of it had been taken before.
     pub is_repeat: bool,
     /// Whether some of it was damaged. The rest has been taken.
@@ -128,6 +130,7 @@ impl Courier<'_> {
             received: self.count_received(),
             unanswered: trip.errands.iter().flatten().count() as u64,
             has_more,
+            files_left: tx.downloading().wanted()?.len() as u64,
             is_repeat: false,
             is_damaged: false,
             is_map_new: false,

@@ -6,6 +6,7 @@ mod answers;
 mod reads;
 mod records;
 mod sends;
+mod sign_outs;
 
 use std::collections::BTreeMap;
 use std::time::Duration;

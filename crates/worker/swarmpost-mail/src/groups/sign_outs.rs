@@ -73,6 +73,7 @@ impl Groups<'_> {
             || named.map_or(Ok(false), |group| self.administers(&group))?
         {
             self.0.locks().look(from)?;
+            self.0.courier().hear_sign_out(from)?;
             return groups.iter().try_for_each(|key| self.await_locks(key, [from]));
         }
         let mut unplaced = self.0.setting(UNPLACED)?.unwrap_or_default();

@@ -63,7 +63,9 @@ impl Staff<'_> {
         let has_new_key =
             || NEW_KEYS.within(self.0, from.as_bytes()).get(self.0, &id.0).map(|it| it.is_some());
         Ok(match self.trust(from, evidence)? {
-            Trust { is_revoked: false, is_signed_out: false } => None,
+            Trust { is_revoked: false, is_signed_out: false } => {
+                self.0.courier().awaits_lock(from, saved)?.then_some(Doubt::Unchecked)
+            }
             _ if self.is_being_dated(from)? => Some(Doubt::Unchecked),
             Trust { is_revoked: true, .. } => Some(Doubt::Revoked),
             _ if has_new_key()? => Some(Doubt::Unchecked),

@@ -293,6 +293,7 @@ impl Locks<'_> {
     fn settle(self, person: Address, lock: Option<&Lock>) -> Result<()> {
         let tx = self.0;
         self.set_errand(person, None)?;
+        tx.courier().hear_lock(&person)?;
         if person == tx.identity().address() {
             self.settle_own(lock)?;
         }
