@@ -27,8 +27,9 @@ use crate::key;
 const SEEDS: u64 = 20;
 
 /// Notes each moment at which it sends. A real socket would take one such burst in one call.
+/// The last field is how many packets it takes in one.
 #[derive(Debug)]
-struct Watched(Arc<dyn AsyncUdpSocket>, Mutex<Vec<Instant>>);
+struct Watched(Arc<dyn AsyncUdpSocket>, Mutex<Vec<Instant>>, usize);
 
 impl AsyncUdpSocket for Watched {
     fn create_io_poller(self: Arc<Self>) -> Pin<Box<dyn UdpPoller>> {
@@ -37,7 +38,13 @@ impl AsyncUdpSocket for Watched {
 
     fn try_send(&self, transmit: &Transmit) -> io::Result<()> {
         lock(&self.1).push(Instant::now());
-        self.0.try_send(transmit)
+        let mut packets = transmit.contents.chunks(transmit.segment_size.unwrap_or(usize::MAX));
+        packets
+            .try_for_each(|contents| self.0.try_send(&Transmit { contents, segment_size: None, ..*transmit }))
+    }
+
+    fn max_transmit_segments(&self) -> usize {
+        self.2
     }
 
     fn poll_recv(
@@ -54,13 +61,14 @@ impl AsyncUdpSocket for Watched {
     }
 }
 
-/// The seconds and the bursts that a download takes, summed over the seeds.
-async fn download(spec: LinkSpec, bytes: u32, has_line: bool) -> [f64; 2] {
-    let mut sums = [0.0; 2];
+/// The seconds, the bursts and the calls to send that a download takes, summed over the seeds.
+async fn download(spec: LinkSpec, bytes: u32, has_line: bool, has_parity: bool) -> [f64; 3] {
+    let mut sums = [0.0; 3];
     for seed in 0..SEEDS {
         let (network, mut random) = (MemoryNetwork::default(), Random::seed_from_u64(seed));
         let guard = Contact { key: key(1).public(), address: ([127, 0, 0, 1], 1).into() };
-        let socket = Arc::new(Watched(network.host().listen(guard.address).0, Mutex::default()));
+        let segments = if has_parity { 32 } else { 1 };
+        let socket = Arc::new(Watched(network.host().listen(guard.address).0, Mutex::default(), segments));
         let (port, (sender, events)) =
             (Port::new(&key(1), socket.clone(), random.fork()).unwrap(), mpsc::channel(64));
         let links = WorkerLinks::on_port(port, 0, sender);
@@ -68,18 +76,21 @@ async fn download(spec: LinkSpec, bytes: u32, has_line: bool) -> [f64; 2] {
         let link = Link::new(spec, true, random.fork());
         link.set_plugged(true);
         let mut worker = Worker::dial(&Dialer::with_random(link.before(network.host()), random), guard, PASS);
-        let greeting = worker.ask(256, 1, false);
+        // Parity needs a window that has grown.
+        let greeting = worker.ask(256, if has_parity { 100_000 } else { 1 }, false);
         worker.answer(greeting).await;
         if has_line {
             crowd(links.door().clone(), 5000);
         }
         sleep(Duration::from_secs(1)).await;
+        worker.twice = has_parity;
         let (began, stream) = (Instant::now(), worker.ask(256, bytes, true));
         assert_eq!(worker.answer(stream).await, bytes as usize);
         let mut bursts = lock(&socket.1).clone();
         bursts.retain(|at| *at >= began);
+        let calls = bursts.len() as f64;
         bursts.dedup();
-        sums = [sums[0] + began.elapsed().as_secs_f64(), sums[1] + bursts.len() as f64];
+        sums = [sums[0] + began.elapsed().as_secs_f64(), sums[1] + bursts.len() as f64, sums[2] + calls];
         links.close_all();
     }
     sums
@@ -97,7 +108,8 @@ async fn beats_gather_a_fast_links_packets_and_slow_no_link_much() {
         ("edge", EDGE, 75_000, 1.0),
         ("edge, short queue", short_queue(EDGE), 75_000, 1.0),
     ] {
-        let (calm, crowded) = (download(spec, bytes, false).await, download(spec, bytes, true).await);
+        let (calm, crowded) =
+            (download(spec, bytes, false, false).await, download(spec, bytes, true, false).await);
         let [time, bursts] = [0, 1].map(|figure| crowded[figure] / calm[figure]);
         println!(
             "{name}: {time:.2} of {:.2} s, and {bursts:.2} of {} bursts",
@@ -106,4 +118,12 @@ async fn beats_gather_a_fast_links_packets_and_slow_no_link_much() {
         );
         assert!(time < 1.1 && bursts <= bursts_max, "{name}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_beat_sends_the_packets_under_parity_in_few_calls() {
+    let [seconds, _, calls] = download(MOBILE, 75_000, true, true).await.map(|sum| sum / SEEDS as f64);
+    println!("{calls} calls in {seconds:.3} s");
+    // Thirty packets are under parity.
+    assert!(calls < 25.0, "{calls}");
 }

@@ -59,7 +59,7 @@ pub fn serve(links: WorkerLinks, mut events: mpsc::Receiver<Event>) -> mpsc::Rec
 
 pub struct Worker {
     pub link: GuardLink,
-    twice: bool,
+    pub twice: bool,
     pub events: mpsc::Receiver<(LinkId, GuardEvent)>,
     /// Reply bytes so far, and whether that is all, by stream.
     pub replies: Vec<(usize, bool)>,

@@ -189,7 +189,7 @@ fn a_new_key_costs_one_request_however_slow_the_first_answers_made_the_link_look
     let texts =
         Vec::from_iter((0..24).map(|_| Identity::of_new_account(world.random()).address().to_string()));
     let list = morning.org.key(registrar, "all-staff");
-    for _ in 0..24 {
+    for _ in 0..15 {
         let post = Message::text(texts.concat());
         morning.org.world.command(registrar, |tx| tx.post(&list, post, None)).unwrap();
         waiting += 1;
@@ -198,7 +198,8 @@ fn a_new_key_costs_one_request_however_slow_the_first_answers_made_the_link_look
     let world = &mut morning.org.world;
     let (mailbox, seen) =
         (world.look(worker, |tx| tx.all_staff_mailbox()).unwrap(), world.events(worker).len());
-    world.set_profile(worker, Profile { loss: 0.0, ..Profile::MOBILE });
+    // A crowd makes any link look this slow.
+    world.set_profile(worker, Profile { loss: 0.0, down_kbit: 256, ..Profile::MOBILE });
     morning.wake(Program::Sync, waiting);
     let is_read = |event: &&Event| matches!(event, Event::Path { mailbox: read, .. } if *read == mailbox);
     assert_eq!(morning.org.world.events(worker)[seen..].iter().filter(is_read).count(), 2);

@@ -43,8 +43,6 @@ const PACKET_OVERHEAD_BYTES: u64 = 40;
 const PARITY_WINDOW_BYTES_MIN: u64 = 20 * 1024;
 /// On a shorter round trip, a backlog's last packets are sent again soon enough.
 const END_PARITY_RTT_MIN: Duration = Duration::from_millis(350);
-/// The most packets that go to the kernel at once.
-const SEGMENTS_MAX: usize = 32;
 
 thread_local! {
     /// Where packets are put together. quinn makes room for all that may leave, however little does.
@@ -64,6 +62,8 @@ pub struct QuicMux {
     strains: Option<mpsc::Sender<Strain>>,
     streams: Streams,
     blocked: Option<Blocked>,
+    /// Packets of data that a beat has had to make one by one. They go to the kernel together.
+    gathered: Vec<Vec<u8>>,
     timer: Timer,
     probes: Probes,
     last_of_handshake: Option<LastPacket>,
@@ -116,6 +116,7 @@ impl QuicMux {
             next_beat: None,
             was_put_off: false,
             blocked: None,
+            gathered: Vec::new(),
             timer: Timer::new(),
             pulse_at: None,
             is_upload_moving: false,
@@ -199,12 +200,15 @@ impl QuicMux {
                 )
             };
             let is_probe_due = std::mem::take(&mut self.probes.is_unsent) && may_skip_pace;
+            let is_one_by_one = self.parity.is_on() || repeat.is_some();
             let packets = match paced {
                 // Probes that waited for the pace would share a packet and its fate, while each knock has its own.
                 Err(_) if is_probe_due => 1,
                 // quinn would fill all but the last of several, and leave parity no room for its header.
-                Ok(_) if self.parity.is_on() || repeat.is_some() => 1,
-                Ok(packets) => packets.min(self.socket.max_transmit_segments().min(SEGMENTS_MAX) as u64),
+                Ok(_) if is_one_by_one => 1,
+                Ok(packets) => {
+                    packets.min(self.socket.max_transmit_segments().min(port::SEGMENTS_MAX) as u64)
+                }
                 Err(until) => return Ok(Some(until)),
             };
             let held_until =
@@ -273,6 +277,12 @@ impl QuicMux {
             if !self.streams.is_browser() || has_data || after.datagram > before.datagram {
                 (self.pulse_at, self.is_upload_moving) = (None, false);
             }
+            if is_one_by_one && has_data && self.next_beat.is_some() {
+                parity.iter().for_each(|parity| flight.note_sent(now, parity.len(), false));
+                self.gathered.extend([bytes[..transmit.size].to_vec()].into_iter().chain(parity));
+                continue;
+            }
+            port::send_all_beside(&*self.socket, &self.connection, &std::mem::take(&mut self.gathered));
             // Any other failure is like a loss.
             if port::send(&*self.socket, &transmit, bytes).is_err_and(would_block) {
                 let poller = self.socket.clone().create_io_poller();
@@ -476,6 +486,7 @@ impl Mux for QuicMux {
         self.was_put_off = false;
         self.next_beat = (!beat.is_zero()).then(|| now + beat);
         let next = OUTGOING.with_borrow_mut(|bytes| self.send(cx, now, outbox, events, bytes))?;
+        port::send_all_beside(&*self.socket, &self.connection, &std::mem::take(&mut self.gathered));
         let pulse_at = self.pulse(cx, now);
         let ping_at = self.ping_at(now);
         let ask_at = self.flight.state().ask_at(rtt);

@@ -22,6 +22,8 @@ use crate::lock;
 /// Datagrams that one call takes from the kernel, and room for each: the kernel may join many packets into one.
 const BATCH: usize = 16;
 const DATAGRAM_BYTES_MAX: usize = 64 * 1024;
+/// The most packets that go to the kernel at once.
+pub(super) const SEGMENTS_MAX: usize = 32;
 /// The most calls in one pass, so that a flood cannot hold up the thread.
 pub(super) const BATCHES_MAX: usize = 16;
 
@@ -177,12 +179,15 @@ pub(super) fn send_beside(socket: &dyn AsyncUdpSocket, connection: &Connection, 
     .ok();
 }
 
-/// The same for several, in one call to the kernel for each run of equal ones.
-pub(super) fn send_all_beside(socket: &dyn AsyncUdpSocket, connection: &Connection, packets: &[Vec<u8>]) {
+/// The same for several, in one call to the kernel for each run of equal ones, which may end with a shorter.
+pub(super) fn send_all_beside(socket: &dyn AsyncUdpSocket, connection: &Connection, mut packets: &[Vec<u8>]) {
     let (destination, src_ip) = (connection.remote_address(), connection.local_ip());
-    let runs = packets.chunk_by(|one, next| one.len() == next.len());
-    for run in runs.flat_map(|run| run.chunks(socket.max_transmit_segments())) {
-        let (bytes, segment_size) = (run.concat(), (run.len() > 1).then_some(run[0].len()));
+    while let Some(size) = packets.first().map(Vec::len) {
+        let equal = packets.iter().take_while(|packet| packet.len() == size).count();
+        let count = equal + usize::from(packets.get(equal).is_some_and(|next| next.len() < size));
+        let run;
+        (run, packets) = packets.split_at(count.min(socket.max_transmit_segments()).min(SEGMENTS_MAX));
+        let (bytes, segment_size) = (run.concat(), (run.len() > 1).then_some(size));
         send(socket, &Transmit { destination, ecn: None, size: bytes.len(), segment_size, src_ip }, &bytes)
             .ok();
     }
