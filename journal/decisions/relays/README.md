@@ -12,4 +12,5 @@
 - [Appointments at a crowded read guard](appointments.md)
 - [A follower on TCP or in a browser passes a crowd](returning-by-tcp.md)
 - [Beats: fuller packets at a guard that is behind](beats.md)
+- [What a staff waking costs a guard and a hot swarm](staff-storm.md)
 - [Failures at a storm's peak](failures-at-the-peak.md)

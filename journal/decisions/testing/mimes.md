@@ -38,6 +38,7 @@ What it gives up:
 
 - It has no knocks, probes, sketches or second member, and its timers are fixed. It would understate a collapse that those feed. The report compares its packets and median wait with the whole workers' in every run.
 - Its client opens a read link of its own with its first send, and then has old records, so its posts take a round trip more. That load is the lab's, and is counted against the network.
+- The first version opened no send link, and asked again for reads that only waited behind a download. The whole fleet was first run with it.
 - The checker sees these workers' reading only in the final drain.
 
 In a calm run of 120 mimes beside 20 whole workers, they took 121 packets down and 55 up against 118 and 61. Their catch-ups were 1.19 s against 1.25 at the median, and 4.1 against 3.9 for the last.

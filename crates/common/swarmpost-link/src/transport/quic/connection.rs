@@ -307,6 +307,7 @@ impl QuicMux {
             && outbox.is_near_end(window_bytes as usize);
         if let Some(parity) = self.parity.set_near_end(is_near_end) {
             flight.note_sent(now, parity.len(), false);
+            port::send_all_beside(&*self.socket, &self.connection, &std::mem::take(&mut self.gathered));
             port::send_beside(&*self.socket, &self.connection, &parity);
         }
     }
