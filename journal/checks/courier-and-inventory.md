@@ -6,7 +6,7 @@ No mail was lost or doubled, and nothing was called saved that was not.
 ## Found
 
 - [N4840](../bugs/N4840-courier-names-a-thief.md): a signed-out device's mail bore its owner's name. Fixed.
-- [N4841](../bugs/N4841-courier-hides-a-waiting-file.md): mail was called complete while a message waited for its file. Fixed in the command.
+- [N4841](../bugs/N4841-courier-hides-a-waiting-file.md): mail was called complete while a message waited for its file. Fixed.
 - [N4842](../bugs/N4842-cut-sync-vouches-for-groups.md): a sync that was cut vouches for groups that it had not read. Open.
 
 ## The courier: what held
