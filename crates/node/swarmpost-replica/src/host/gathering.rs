@@ -10,8 +10,10 @@ use crate::GroupId;
 /// A node is busy once it has started more than one fsync in this time, by [`BURST`].
 const SYNC_SPACING: Duration = Duration::from_millis(2);
 const BURST: Duration = Duration::from_millis(100);
-/// A busy node starts its fsyncs together, this often. So it adds no more than this to a send's wait.
+/// A busy node starts its fsyncs together, this often, which adds to a send's wait.
 const PERIOD: Duration = Duration::from_millis(16);
+/// With so many groups waiting, that would still be an fsync every [`SYNC_SPACING`], so they wait twice as long.
+const MANY_GROUPS: usize = 8;
 
 /// The fsyncs that wait for more entries.
 #[derive(Default)]
@@ -40,10 +42,17 @@ impl Gathering {
             return BTreeSet::new();
         }
         self.released_at = now;
+        // Those count twice, since the node is as busy as before.
+        (0..self.waiting.len() * usize::from(self.are_many())).for_each(|_| self.note_sync(now));
         std::mem::take(&mut self.waiting)
     }
 
     pub fn due(&self) -> Moment {
-        if self.waiting.is_empty() { Moment(u64::MAX) } else { self.released_at + PERIOD }
+        let period = if self.are_many() { 2 * PERIOD } else { PERIOD };
+        if self.waiting.is_empty() { Moment(u64::MAX) } else { self.released_at + period }
+    }
+
+    fn are_many(&self) -> bool {
+        self.waiting.len() >= MANY_GROUPS
     }
 }
