@@ -15,7 +15,7 @@
 - [Which of two processes wins](twins.md)
 - [Serving after clean reboots](clean-stops.md)
 - [Noticing a lost leader, and choosing the next](failover.md)
-- [A quiet swarm: one leader, and its nearest followers](quiet-swarms.md)
+- [A quiet swarm: leaders spread, and a ring of watchers](quiet-swarms.md)
 - [What a saturated node spends](saturation.md)
 - [Accepting a loss](histories.md)
 - [Restores and histories of maps](restores.md)

@@ -51,7 +51,7 @@ fn a_quiet_swarm_sends_fewer_frames() {
     cluster.until("every copy", ms(750), |cluster| {
         (1..=6).all(|id| (0..GROUPS).all(|group| cluster.has_everything(id, ShardId(group))))
     });
-    // With every member pulsing every other, they are 1,240 and 1,800.
+    // With every member pulsing every other, an idle swarm sends 1,210.
     assert!(idle <= 460 && sending <= 1500, "{idle} frames idle, {sending} sending");
 }
 
@@ -154,6 +154,23 @@ fn a_fetch_at_a_resting_follower_takes_one_round_trip() {
 }
 
 #[test]
+fn a_fetch_at_the_furthest_follower_finds_what_was_just_saved_and_waits_for_no_pulse() {
+    let (mut cluster, group) = (swarm(), ShardId(0));
+    cluster.run(ms(10));
+    let index = cluster.save_many(group, 1, MAIL);
+    assert!(cluster.node(6).last_index(group) < Some(index));
+    let since = cluster.now;
+    // It asks the leader how the entry has fared, and the leader asks its nearest voters.
+    cluster.until("the proof", ms(40 + 120 + 40 + 8), |cluster| {
+        let applied = cluster.machines[&6].applied[&group];
+        let freshness =
+            cluster.act(6, |replicas, now| replicas.freshness_since(now, group, applied, since, |_| true));
+        assert!(freshness != Freshness::Fresh || applied >= index, "a fetch missed what was saved before it");
+        freshness == Freshness::Fresh
+    });
+}
+
+#[test]
 fn a_leader_keeps_a_proof_for_routine_polls_and_loses_it_with_its_quorum() {
     let (mut cluster, group) = (swarm(), ShardId(0));
     let poll = |cluster: &mut Cluster| {
@@ -168,4 +185,20 @@ fn a_leader_keeps_a_proof_for_routine_polls_and_loses_it_with_its_quorum() {
     cluster.isolate(&[1, 2, 3]);
     cluster.run(ms(2001));
     assert!(!poll(&mut cluster));
+}
+
+#[test]
+fn a_busy_node_with_many_groups_fsyncs_each_every_32_ms() {
+    let mut cluster = swarm();
+    cluster.counts_copies = false;
+    let mut syncs_of_a_second = || {
+        let before = cluster.metric(2, "syncs_total");
+        for group in (0..3000).map(|step| ShardId(step % GROUPS)) {
+            cluster.propose_at(1 + group.0 % 6, group, MAIL).unwrap();
+            cluster.run(ms(u64::from(group.0 % 3 == 0)));
+        }
+        cluster.metric(2, "syncs_total") - before
+    };
+    let syncs = [(); 2].map(|()| syncs_of_a_second())[1];
+    assert!((360..=400).contains(&syncs), "{syncs} fsyncs");
 }

@@ -36,7 +36,12 @@ fn wake(world: &mut World, workers: &[Worker]) {
 
 #[test]
 fn polls_that_a_timer_starts_need_no_headcounts() {
-    let (mut world, workers) = quiet_swarms(Receive::Poll(SECOND));
+    assert_polls_share_proofs(SECOND, 18 * 36);
+    assert_polls_share_proofs(5 * SECOND, 4 * 36);
+}
+
+fn assert_polls_share_proofs(interval: Duration, polls_min: u64) {
+    let (mut world, workers) = quiet_swarms(Receive::Poll(interval));
     let frames_of_20_seconds = |world: &mut World| {
         let before = sum(world, "replica_frames_sent_total");
         world.run(20 * SECOND);
@@ -50,7 +55,7 @@ fn polls_that_a_timer_starts_need_no_headcounts() {
     let polls = sum(&world, "member_onions_total") - before;
     // A headcount takes six frames. So does each member's proof, once a second, however many poll it.
     assert!(
-        polls >= 18 * 36 && polled <= idle + 18 * 20 * 6,
+        polls >= polls_min && polled <= idle + 18 * 20 * 6,
         "{polls} polls, {polled} frames, {idle} when idle"
     );
 }
