@@ -18,7 +18,7 @@ The members' own counters were lost but for one's, so the cause is inferred from
 
 **The likely cause.** A member wrote replies as fast as its core allowed, whatever its links took. One sent 618 MB, at about the rate at which those machines drop packets.
 A stream's first 16 KiB go in short frames, which no push or stamp passes, and each connection could queue 96 MB. Its questions to its peers crossed the same full uplink.
-Whether the heap was those queues is not known, since its peak was for the whole run, which also uploaded records of 16 MB.
+The heap was probably those queues, though its peak is for the whole run. The large records alone, with no crowd, took no member past 57 MB on one machine.
 
 A run on one machine, with the same record, 2,000 wakers and 300 followers, lost no subscription. It has no uplink to fill, and the lab runs out of cores before a member does.
 
@@ -27,7 +27,7 @@ A run on one machine, with the same record, 2,000 wakers and 300 followers, lost
 | change | alone, in a test | price |
 |---|---|---|
 | A connection tells its node when 64 KiB of replies wait behind an unfinished write. That middle's long reads then stay in the queue, and its backlogs stand still | 200 readers get receipts and no reply, while a push, a returning follower and an empty mailbox's read go through. A link holds about two turns' replies, at most 1 MiB | A neighbour's long read waits too, in turn with the crowd |
-| Beside a crowd, a member renews its subscriptions' proof at 0.5 s, and starts no read while it is over 1.25 s old | With 3,000 readers and an uplink of two thirds of what the member can write, the subscription lasts and a post takes at most 1.7 s | The uplink idles while the proof travels. If proofs are late for another reason, the crowd moves only half of the time |
+| Beside a crowd, a member renews its subscriptions' proof at 0.5 s, and starts no read while it is over 1.25 s old | With 3,000 readers and an uplink of two thirds of what the member can write, the subscription lasts and a post takes at most 1.7 s. Without it the member ends the subscription after 8.9 s | The uplink idles while the proof travels. If proofs are late for another reason, the crowd moves only half of the time |
 | A subscription from within four items of the end has its own lines and share | Behind 1,000 followers with backlogs it is served within 0.4 s | A turn may start 32 reads, not 16 |
 | A worker asks for a lost subscription at the priority `Newest` | It passes a guard that holds all groups' onions for a minute | That group's pushes then rank with the worker's own mail. The guard saw the old stream end, and learns no more |
 
