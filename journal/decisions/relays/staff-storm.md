@@ -47,3 +47,15 @@ The lab's book has no earlier leavers. After a year's 15,000, each of the day's 
 
 - **The record's read is slow because the record is large.** Building its pages is about 2% of a hot member's time.
 - **The mimes' impatience explains the doubled reads in the fleet.** They did ask again for answers that waited behind a download. But mending that took only 126 packets to 118 on `edge`, beside whole workers' 122. Their clients' second read link, and second read of the book before a first post, are the likelier rest. That was not measured.
+
+## The storm's targets, apart from the fleet's
+
+| | target | reached |
+|---|---|---|
+| `storm-one-machine`, p99; failed fetches | half of 0.6.0's; under 2% | Met [earlier](beats.md): 9.0 to 9.7 s against 25 to 28; 1.6%. Not run again |
+| saved to follower, at a third of that CPU | 5 s | Met earlier: 1.2 s. The fleet's hot swarm broke it |
+| guards' goodput at 3 and 10 times | 0.9 of the peak | **Missed.** See [booked rests](overload.md#rests-that-are-booked) |
+| a waking after changes | 9 onions, two round trips | 9 and two after enrolments. [11 and three](../groups/cheap-waking.md) after a revocation |
+| no hot swarm | | **Missed.** It needs read copies |
+| a burning site; a stall | 10 s more; normal after 3 s | Met [earlier](failures-at-the-peak.md) |
+| `curious` | no more than before | Its output is the same with and without the first change above. It has no crowd, so it does not reach the second |
