@@ -54,3 +54,39 @@ Parity costs every such catch-up about 0.15 s, and spares three in ten 0.8. The 
 ## Why a failover still costs three seconds
 On `geo`, the pause is noticed after 0.25 s, and the dial follows 0.25 s later. The handshake and the verdict take 0.8 s side by side, and the request 1.0. What stood behind a lost packet comes again, and a second dead guard adds 0.9 s.
 All that had been read is kept, and the new guard starts at the link's rate. One round trip would need a second guard's link to be open beforehand, which would double the guards' links in a storm.
+
+## Every row, against 0.6.0
+Seeds 7000 to 7003, on which nothing was shaped, with 50 workers each. The figures are p99. "Before" is `492bff48`, and "after" is `91f07430`, or the same changes on a slightly earlier base for `homecoming-real` on `geo`.
+
+| | `geo`: before | after | target | `edge`: before | after | target |
+|---|---|---|---|---|---|---|
+| an urgent text | 9.1 | 4.9 | 5.5 | 15.3 | 7.3 | 8.5 |
+| the last urgent text or post | 12.2 | 6.6 | 8 | 18.0 | **13.05** | 13 |
+| text and previews | 27.3 | **28.1** | 23 | 24.6 | **23.8** | 22 |
+| photos legible | 56.0 | **45.7** | 42 | 47.9 | **37.9** | 37 |
+| everything, `homecoming-text` | 26.9 | **26.2** | 23 | 53.0 | **52.1** | 50 |
+| the newest 50, `homecoming-real` | 3.4 | 3.1 | 3.2 | 6.3 | **6.2** | 5.5 |
+| the same, `homecoming-text` | 4.4 | **3.3** | 3.2 | 6.2 | 5.2 | 5.5 |
+
+- **Text, and everything.** The medians on `geo` are 21.9 and 20.0, with the link full. One failover or two adds 3 to 6 s. The targets counted on a [shorter envelope](../device/shorter-envelope.md) and on [reports after text](reports-and-tails.md), and neither was shipped.
+- **Photos** met their target on `geo` only by showing each sketch's size. The median went from 51.1 to 40.7.
+- **The newest 50.** In the traces, the slowest lost a request at a hop, a packet twice, or both packets of the guard's handshake.
+- **The web app** still misses [its size](../device/web-app-size.md#a-second-look), and was not timed again. N167, N2729 and K46 were not worked on.
+
+| everything: median / p90 / p99 | before | after |
+|---|---|---|
+| the cell, `homecoming-urgent` | 77.4 / 95.3 / 113 | 78.9 / 95.1 / 108 |
+| the cell, `homecoming-text` | 56.9 / 67.5 / 77.0 | **58.1 / 70.0 / 79.3** |
+| `udp-capped` | 27.5 / 31.9 / 36.6 | 27.6 / 32.2 / 34.6 |
+| `tcp-only` | 28.8 / 29.8 / 32.2 | 28.6 / 29.8 / 31.4 |
+| `policed` | 21.5 / 26.1 / 27.5 | 21.4 / 26.0 / 26.7 |
+| `reordered` | 24.0 / 27.4 / 29.3 | 24.2 / 26.5 / 28.6 |
+| `bloated` | 22.4 / 25.4 / 25.8 | **24.2** / 25.6 / 26.2 |
+| `udp-throttled` | 35.9 / 39.6 / 43.8 | 36.1 / 39.8 / 43.9 |
+| `all-capped` | 18.4 / 22.0 / 28.0 | 18.1 / 22.5 / **30.7** |
+| `control` | 22.6 / 29.2 / 29.7 | 22.5 / 29.4 / 29.8 |
+
+The loss on `udp-capped` did not show again, and on seeds 5000 to 5003 it had gone before any change. The cell of `homecoming-text` is still 2 to 4% slower, and the cause was not found. On the earlier base it took 58.6 / 68.7 / 77.2, and `all-capped`'s p99 was 28.3.
+Live mail's p99 on `geo` in `homecoming-text` rose from 4.8 to 5.65, while its p90 fell from 1.5 to 1.1. That was not traced.
+
+**Real processes have not confirmed any of this.** Six paired runs were cut off by a time limit that was too short, before their reports.
