@@ -83,6 +83,9 @@ put(
     .replace("</head>", `${head}${preloads}$&`)
     .replace("</body>", `${body}$&`),
 );
+for (const path of [...files.keys()].filter((path) => path.endsWith(".css"))) {
+  put(path, take(path).replace(/^ *\/\*[^]*?\*\/\n/gm, ""));
+}
 // Nothing in the page depends on how its lines are indented.
 for (const path of [...files.keys()].filter((path) => /\.(js|html|css)$/.test(path))) {
   put(path, take(path).replace(/^\s+/gm, ""));

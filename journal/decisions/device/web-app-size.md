@@ -58,6 +58,7 @@ The courier's five requests added about 34 kB to the core, and its page code and
 | no indentation in scripts, markup and styles | 2,800 | those files |
 | zstd without its "double fast" search, and no `Delete` request for a button of that name | not measured alone | |
 
+Other work then left 97 bytes under the limit. Keys of 25 bits, and styles without comments, gave 1,200 more.
 The codecs also shrank, by 19 kB. What the loops cost SQLite and zstd in time was not measured.
 The first build failed to link, since SQLite without date functions calls `gmtime` for `CURRENT_TIME`.
 
