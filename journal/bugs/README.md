@@ -4,6 +4,7 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 
 ## Open
 
+- [N4700: after a blackout in a network's first seconds, a shard waits for the operator](N4700-blackout-at-birth-waits-for-the-operator.md)
 - [N4842: a sync that was cut vouches for groups that it had not read](N4842-cut-sync-vouches-for-groups.md)
 - [N4600: once, a returning node's hand-over did not end within a minute](N4600-hand-over-did-not-end.md)
 - [A read guard can mark a mailbox's reader, and one node can guess from timing](K34-marking-and-timing.md)
