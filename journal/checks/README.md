@@ -8,6 +8,7 @@
 - [A second reading of the tests that changed since 0.4.0](second-reading.md)
 - [A second reading of the tests and promises that changed since 0.6.0](second-reading-of-0.7.0.md)
 - [A second reading of branches, quiet swarms and the tests that changed with them](second-reading-of-branches-and-quiet-swarms.md)
+- [A second reading of the tests that changed with the courier and the fleet](second-reading-of-the-courier-and-fleet.md)
 - [Seed 605706: the checker called a mended file a repeat](seed-605706.md)
 - [The clumsy operator](clumsy-operator.md)
 - [The clumsy worker](clumsy-worker.md)
