@@ -31,6 +31,13 @@ fn waiting(world: &mut World, reader: Worker) -> BTreeSet<MessageId> {
     delivered(world, device).into_iter().collect()
 }
 
+/// The same by one request, so that it still holds when this returns.
+fn held_by(world: &mut World, member: NodeId, reader: Worker) -> BTreeSet<MessageId> {
+    let id = world.address(reader).mailbox();
+    let key = world.look(reader, |tx| tx.incoming().mailbox(&id)).unwrap().key;
+    world.read(member, &swarmpost_sim::Mailbox { id, key }).ids.into_iter().collect()
+}
+
 fn is_called_lost(world: &World, sender: Worker, reader: Worker, id: MessageId) -> bool {
     line(world, sender, row_of(world, sender, reader, id)).resend == Some(LineState::Failed)
 }
@@ -89,8 +96,9 @@ fn lose_at_random(seed: u64) -> [usize; 3] {
         }
         gone.extend(&sent - &waiting(&mut world, reader));
         world.run(2 * SECOND);
-        let lost = waiting(&mut world, reader);
         let away = world.network().map.members(shard_of(&world, world.address(reader)))[0];
+        // A new device's sync takes seconds, in which what it has found may expire.
+        let lost = &waiting(&mut world, reader) & &held_by(&mut world, away, reader);
         let (delay, absence) = (some_time(&mut world), some_time(&mut world));
         gone.retain(|id| backup.is_none() || world.wall() - written_at[id] > RETENTION + SLACK);
         match &backup {
