@@ -860,6 +860,8 @@ The older bugs above are not counted. Fixes caused 79 of the new ones: N2061, N2
 - [N4620: a restarted member told systemd that it had started, before it had caught up](N4620-systemd-is-told-too-early.md)
 - [N4840: by courier, a signed-out device's mail bore its owner's name](N4840-courier-names-a-thief.md)
 - [N4841: a courier called mail complete while a message waited for its file](N4841-courier-hides-a-waiting-file.md)
+- [N4870: TCP won a trial that had sat through an outage](N4870-tcp-wins-across-an-outage.md)
+- [N4871: a slow upload put a sound read guard in doubt](N4871-slow-upload-puts-read-guard-in-doubt.md)
 
 ## Without a number
 

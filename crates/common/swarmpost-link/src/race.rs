@@ -80,6 +80,7 @@ pub async fn race(link: Dial, guard: Contact, strain: Strain) -> Outcome {
     let rtt = rtt.clamp(handshake / 2, handshake);
     // Both may have waited in a queue that the filler no longer meets.
     let rtt = rtt.min(lock(&dial.meter.device).idle_rtt.unwrap_or(rtt) + JITTER / 2);
+    let was_held_up = is_policed && start.elapsed() > 2 * rtt + ONE_LOSS;
     let bytes = if is_policed { strain.rate.saturating_mul(2) } else { strain.rate / 2 };
     let bytes = bytes.clamp(FILLER_BYTES_MIN, FILLER_BYTES_MAX);
     let (up_bytes, down_bytes) = if strain.is_upload { (bytes, 1) } else { (0, bytes) };
@@ -97,6 +98,8 @@ pub async fn race(link: Dial, guard: Contact, strain: Strain) -> Outcome {
         lock(&link.meter.device).filler_until = Some(Instant::now() + wait.min(ONE_LOSS));
     }
     match timeout(wait, exchange).await {
+        // TCP has met the same trouble, so its speed shows only that the link has recovered since.
+        Ok(Ok(())) if was_held_up => Outcome::Unconnected,
         Ok(Ok(())) => Outcome::Won,
         _ => Outcome::Lost,
     }

@@ -290,6 +290,14 @@ impl Link {
         }
     }
 
+    /// This link's probes wait behind the upload that `other` owes, if the way up is narrow.
+    pub(crate) fn wait_behind_upload(&mut self, other: &Self, owed: Owed) {
+        let is_long = |(_, bytes)| bytes as f64 > f64::from(PAUSE_PACKETS) * PACKET_BYTES;
+        if other.is_way_up_narrow() && other.doubted_since.is_none() && owed.unsent.is_some_and(is_long) {
+            self.rtt = self.rtt.max(other.rtt);
+        }
+    }
+
     /// When a follower asks for a sign of life, with one probe. Most missed pulses are only lost packets.
     pub(crate) fn pulse_missed_at(&self, owed: Owed) -> Option<Moment> {
         owed.following.then(|| self.heard_at + pulse_missed_after(self.pulse_gap, self.rtt))

@@ -261,8 +261,9 @@ impl GuardSlots {
         if idle_at.is_some_and(|at| at <= now) {
             send.close(cx);
         }
-        if let Some((send, read)) = send.link.as_mut().zip(read.link.as_ref()) {
+        if let Some((send, read)) = send.link.as_mut().zip(read.link.as_mut()) {
             send.share_queue_with(read, now);
+            read.wait_behind_upload(send, owed[place(Duty::Send)]);
         }
         self.timer = [Some(read_at), send_at, idle_at].into_iter().flatten().filter(|&at| at > now).min();
         // A send link is sent no updates, however well it works.
