@@ -47,3 +47,24 @@ No promise was broken. All 72 copies were whole and right to the byte, the refil
 
 **The question for separate machines.** With four members of 4.4 GB on each core and 4 GB of memory, is the storm's p99 within 1.25 times that on empty disks? And what does each stage cost, so that the whole fleet's run can be sized?
 One machine here has neither the 450 GB nor so small a cache. The smallest cluster is 24 machines of one core for members, one of eight for relays, two of eight for workers, and one for the checker and the directory.
+
+| run, each once | commit | relays' and workers' machines | the storm's catch-up, median / p99, s |
+|---|---|---|---|
+| full disks | `ac76c455` | 1; 2 | 10.4 / 15.4 |
+| full disks, and one site of five burns 3 s into the storm | `ac76c455` | 2; 6 | 3.4 / 8.7 |
+| empty disks, with mimes | `d9ba8582` | 2; 4 | **2.1 / 5.1** |
+| full disks, with mimes | `d9ba8582` | 2; 4 | 6.0 / 9.6 |
+| the same, with one relays' machine exchanged | `d9ba8582` | 2; 4 | **2.4 / 4.9** |
+
+All five passed. The full disks held 426 GB in 288 copies, and every byte was right. They took about 63 core-hours together.
+
+**Full disks cost the storm nothing that these runs can show,** against a target of 1.25 times. The fourth run says 1.9 times, but the host of the middles' machine took 49% of its time even before the storm, and 1% and 2% in the runs beside it. That is why it was repeated, and both stand here.
+The first run measured the lab: a waker cost 75 ms there, and the workers' 16 cores were full for 14 s. That led to [mimes](mimes.md).
+
+In the fire's run a send on `mobile` took 0.56 s at the median and 1.3 to 1.9 at p99 before the storm, and 0.54 and 1.2 to 1.6 during the repair. A member's heap was 45 MB at the median and 164 at most, against 21 and 109 on empty disks.
+That run also [filled one disk](../../bugs/N4780-repair-fills-a-disk.md), which no check noticed. It showed only in the machines' samples.
+
+## The whole fleet
+
+**The question.** Does the whole fleet keep its promises and its waits when its disks are full and cold, and a site burns in the storm? `fleet-full.toml` asks it.
+It needs 450 machines of one core for members, 21 of eight for relays, 32 for workers, and one for the checker and the directory. By the twentieth's stages that is 9 minutes at 626 cores and 10 at 882, or about 240 core-hours.
