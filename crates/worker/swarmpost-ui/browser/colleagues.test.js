@@ -157,7 +157,13 @@ test("a link opens only once its site has been named, and a copy says that it wa
 
   await page.locator("#back").click();
   await button("Me").click();
+  // The words stand for only a moment, which a busy machine's next look can miss, so the page itself notes them.
+  await button("Copy address").evaluate((copier) => {
+    const note = () => (Object(window).saidOnCopy ??= copier.textContent);
+    new MutationObserver(note).observe(copier, { childList: true });
+  });
   await button("Copy address").click();
-  await button("✓ Copied").waitFor();
+  const said = await page.waitForFunction(() => Object(window).saidOnCopy);
+  assert.equal(await said.jsonValue(), "✓ Copied");
   assert.equal(await page.evaluate(() => navigator.clipboard.readText()), me.address);
 });
