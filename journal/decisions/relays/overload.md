@@ -130,13 +130,14 @@ The regression is gone, except for 7% of memory. The target of 0.6 is far off, a
 ## Rests that are booked
 
 [A trial](../../experiments/overload-booked-rests.patch) gave each refused link the next free time to return, so that refusals stay near one onion in 16 however many links there are. It also began to refuse at 30 ms of lag, not 100.
-The patch has `surge` dial its links before it starves the guards, without which ten times the load cannot be offered. These are single runs of a debug build on four cores of a busy machine, with guards on 8% of a core.
+The patch has `surge` dial its links before it starves the guards, without which ten times the load cannot be offered. These are single runs of a release build, each on eight quiet cores.
 
 | | share of the peak | of the rate on the same links | prompt, % | served, median, s | unanswered |
 |---|---|---|---|---|---|
-| three times: as shipped | 0.68 | 0.98 | 62 | 1.9 | 0 |
-| booked | 0.66 | 0.80 | 78 | 1.1 | 0 |
-| ten times: as shipped | 0.32 | | 49 | 8.0 | 46,000 |
-| booked | 0.24 | | 54 | 10.3 | 39,000 |
+| three times: as shipped | 0.48 | 0.75 | 74 | 1.8 | 0 |
+| booked | 0.52 | 0.77 | 93 | 0.6 | 0 |
+| ten times: as shipped | 0.21 | | 38 | 9.5 | 108,000 |
+| booked | 0.26 | | 50 | 10.7 | 72,000 |
 
-It tells workers sooner and serves no more, so **it is not in use.** At ten times, a link has dozens of onions on their way before it hears anything, and the guard takes them all. Next would be a small limit on a send link's streams, which grows only while the guard keeps up.
+On a busy machine a debug build kept 0.68 and 0.32 as shipped, and 0.66 and 0.24 with the trial.
+It tells workers sooner, which is worth finishing, but serves hardly more. **It is not in use,** since its effect on read guards is untested. At ten times, a link has dozens of onions on their way before it hears anything, and the guard takes them all. Next would be a small limit on a send link's streams, which grows only while the guard keeps up.

@@ -43,6 +43,20 @@ What it gives up:
 
 In a calm run of 120 mimes beside 20 whole workers, they took 121 packets down and 55 up against 118 and 61. Their catch-ups were 1.19 s against 1.25 at the median, and 4.1 against 3.9 for the last.
 
+## In a storm they are too heavy
+
+One run of `storm-staff` with mimes, on 32 quiet cores, **was not valid either.**
+
+| | mimes | whole workers beside them | thin workers, in the earlier run |
+|---|---|---|---|
+| catch-up, median / p99, s | 6.9 / 19.9 | 7.0 / 15.3 | 7.7 / 14.9 |
+| packets down; up | 126; 63 | 96; 50 | 100; 52 |
+| a step's wait for a core, in the worst second | under 25 ms | 49 ms | over 25 ms |
+| the read guards' CPU seconds | 13.0 | | 8.6 |
+
+So mimes are no longer starved, but they overstate the guards' load by a third or more, and a storm of theirs gives an upper bound. Two in five of them sent something, and so their clients took a second turn at a read guard. That is the likely cause, and was not traced.
+`storm-staff` therefore keeps its thin workers. It has not been run with them since the whole ones got threads of their own.
+
 ## Setting up
 
-The two large records went up one piece for each round trip, which was two minutes of every run. The pieces now follow each other on one path, 16 at a time.
+The two large records went up one piece for each round trip, which was two minutes of every run. The pieces now follow each other on one path, 16 at a time. `storm-staff` is then ready after 77 s, not 192.
