@@ -1,6 +1,6 @@
 # A second reading of the tests that changed with the courier and the fleet
 
-**The problem.** A test that is replaced must be as strict as before, and no gain may come from a weaker promise. A model that wrote none of the changes read the difference from `a1a3f176` through `3312c586`.
+**The problem.** A test that is replaced must be as strict as before, and no gain may come from a weaker promise. A model that wrote none of the changes read the difference from `a1a3f176` through `29bac7ae`.
 All judgements here are model-labelled.
 
 **The method.** It read the changes to existing tests, scripts, scenarios, judges and CI, and to the promises, the threat model and the known issues. Nothing was built or run, and new tests were not judged.
@@ -12,11 +12,11 @@ All judgements here are model-labelled.
 | `polls_that_a_timer_starts_need_no_headcounts` | A poll could cost one frame. It may now cost 3.3 at polls every second, and 15 at the earlier 5 s, which a headcount for each would pass | A bound for the 5 s case from its measured count |
 | `a_quiet_swarm_sends_fewer_frames` | A hundred sends may take 1,500 frames, where they could take 1,050. The idle bound fell from 550 to 460 | Nothing, while [leaders are spread](../decisions/storage/quiet-swarms.md) |
 | `a_fetch_at_the_furthest_follower_…` | The proof may take 208 ms, where a trailing voter's had 128 | The same |
-| `storm-staff` and `fleet-staff` | Their thin wakers are now [mimes](../decisions/testing/mimes.md). The checker sees none of their reads in the measured time, and their catch-up ends at arrival. Figures from before cannot be compared | Nothing that the lab can afford. The whole wakers are checked as before |
+| `fleet-staff` | Its thin wakers are now [mimes](../decisions/testing/mimes.md). The checker sees none of their reads in the measured time, and their catch-up ends at arrival. They also load the guards more, so figures from before cannot be compared | Nothing that the lab can afford. The whole wakers are checked as before |
 | `a_waking_takes_one_onion_…` | A sync with no change takes one more onion. That is the price of N4641's fix, and the count is still exact | Nothing |
 | `used_id_blocks_move_posts` | Its set-up no longer checks a sync's exit code. It checks why both posts wait, and the verdict is the same | Settling a post whose refusal crosses the news of a closure |
 
-**Mended during the reading.** The test of a fetch at a far follower had lost its assertion that nothing saved is missed. The test of polls had lost its 5 s workload.
+**Mended during the reading.** The test of a fetch at a far follower had lost its assertion that nothing saved is missed. The test of polls had lost its 5 s workload. `storm-staff` had mimes for a while, and is again as it was.
 
 ## Promises
 
@@ -38,7 +38,8 @@ All judgements here are model-labelled.
 - **Changed to match the product:** a warning of little room after a refused file, a request that no longer follows a sketch's size, a byte of parity's header, and a store's header in the browsers' harness.
 - **Only the setting changed:** a full mailbox's test waits for its files before a drop, and scripts take addresses from the kit and unmount lazily.
 - **`a_new_key_costs_one_request_…`** has 15 posts on a slow link, where it had 24. Its author says that only this version fails without the fix.
-- **`dates::over_random_losses_…`** has a change that was read before it landed. Mail counts as lost only if a member still served it just before the loss. That read must reach the end, so only mail that had expired is left out.
+- **`dates::over_random_losses_…`** counts mail as lost only if a member still served it just before the loss. That read must reach the end, so only mail that had expired is left out.
+- **A page's test of copying** has the page note its passing words, and asserts them exactly. It no longer checks that the button is visible at that moment.
 
 ## Two older edits
 
