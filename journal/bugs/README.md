@@ -834,6 +834,7 @@ The older bugs above are not counted. Fixes caused 79 of the new ones: N2061, N2
 - [N4240: a disk with slow fsyncs refills very slowly](N4240-slow-fsyncs-starve-a-refill.md)
 - [N4360: a paced copy kept a shard from taking mail](N4360-paced-copy-stops-a-shard.md)
 - [N4361: nodes that share a disk each counted all its room](N4361-shared-disk-counted-many-times.md)
+- [N4780: a repair filled a disk to its last megabytes](N4780-repair-fills-a-disk.md)
 - [N4037: "safe" waited ten minutes, which is longer than a visit](N4037-safe-outlasts-a-visit.md)
 - [N4038: replacing a forgotten passphrase took the invite](N4038-passphrase-needs-the-invite.md)
 - [N4039, N4040: the check for locations reserved a gigabyte, and refused ordinary files](N4039-N4040-ordinary-files-are-refused.md)

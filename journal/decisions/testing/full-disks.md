@@ -68,3 +68,37 @@ That run also [filled one disk](../../bugs/N4780-repair-fills-a-disk.md), which 
 
 **The question.** Does the whole fleet keep its promises and its waits when its disks are full and cold, and a site burns in the storm? `fleet-full.toml` asks it.
 It needs 450 machines of one core for members, 21 of eight for relays, 32 for workers, and one for the checker and the directory. By the twentieth's stages that is 9 minutes at 626 cores and 10 at 882, or about 240 core-hours.
+
+It ran once, at `a9349f50`, which lacks [the fix for followers on a hot swarm](../../bugs/N4820-followers-lose-a-hot-member.md): the build was taken from main a few minutes before that landed. It cost 289 core-hours.
+Only 500 machines were lent, so four of the 32 shares of workers ran beside send guards. In the storm the hosts took 12 to 20% of the machines' time on average, and up to 63% of one's.
+
+**What was stored:** 1,334 GB of mail in six copies, which is 8.0 TB, or 4.4 GB on each of 1,800 members. Writing it took 91 s, and the network was calm again 207 s later. The harder reading, 8 TB before replication, was not run.
+
+**No check failed.** All 585,293 sends were acknowledged. The fire took 400 nodes. The 4,592 copies that were left or begun held 6.62 TB in 590 million messages, and every byte was right. Every shard had at least four whole copies, and 10,650 messages were read through onions.
+
+| median / p99, s | measured | target for the p99 |
+|---|---|---|
+| the catch-up of 398 whole wakers | 21.8 / **43.3** | 15 |
+| their newest mail | 2.5 / 10.4 | |
+| the catch-up of 39,402 mimes | 25.2 / 142 | |
+| a saved text, to a follower | 0.09 / **9.3**, and 29 at worst | 5 |
+| a send on `mobile`: before the storm | 0.56 / 1.3 | |
+| in the 10 s of the storm and the fire; in the next 10 | 0.75 / 5.9; 0.63 / 2.3 | |
+| during the repair | 0.60 / 1.5 | 1.5 times calm |
+| three days on `geo`: the newest 50; text and previews; everything | 5.3 / 14.5; 28 / 45; 144 / 178 | |
+| a member's peak heap, in MB | 49 / 100, and 116 at most | 256 |
+| failed fetches | 15% | |
+
+**The disks are not the limit.** Members' machines waited for the disk 1% of the time, and were idle for 56% of the storm. The repair began after 60 s and copied 24 GB in the measured time. The fullest machine kept 1.4 GB free, with [N4780](../../bugs/N4780-repair-fills-a-disk.md) fixed. The run ended long before the repair did.
+
+**The hot swarm is.** The fire left `all-staff` five members, on five shared cores. Each opened 72,000 to 93,000 onions, where the next busiest, the book's, opened 21,000. Whole wakers reached that group's end evenly between 3 and 44 s, as from a queue.
+Of the 5,950 texts that reached a follower over 6.2 s late, 5,500 were posts to `all-staff`, and all were saved in the storm's first 21 s.
+
+**The pass says less than it seems to.**
+
+- The checker excuses followers until a fault of over two nodes has ended, and a fire never ends. So the five seconds were not judged after it. The waits above show that they did not hold during the storm.
+- The mimes' tail is very likely the lab's. A mime leaves a guard only when its link closes. About a fifth of the read guards burnt, over a tenth of the mimes had no message for two minutes, and no whole waker took over 44 s. Mimes that were stuck also took their load off the hot swarm, so the whole wakers' waits may be too short.
+- The report calls the wakers starved, and the mimes unlike the whole ones.
+- Reads were still aimed at burnt members until the map dropped them. That is very likely the 61,000 fetches that found a member unreachable, and each cost a retry.
+
+**What stands in the way** is that 60,000 people read one mailbox from one swarm. Read copies on other nodes, with an end that the home swarm vouches for, would spread that. They are not built. After them the read guards' packets are the limit, at [about 12 s](where-the-time-goes.md) on seven machines.

@@ -31,3 +31,7 @@ Each ran beside eight developers' builds, at loads of about 30 to 310.
 The timed scripts passed twice at loads like those of CI, or higher, so the order and niceness of the stages stay as they are. The Rust tests, the audit and the browsers were not searched.
 
 **Left.** A post whose refusal crosses the news of its group's closure stays unknown. Sending it by its other route would settle that, but the device no longer sends what may be sealed for somebody who is out. That cause was read from the code, and not traced in a run.
+
+## A run beside eight builds
+At loads of 340 to 500, on `44dc9c3a`, a run was stopped after 147 scripts. Seven of those had failed or given no verdict, nearly all by a set-up's time running out, and they were not traced.
+The page's test of copying an address missed the word "Copied", which stands for only a moment. The page now notes that word itself, and the test reads the note.

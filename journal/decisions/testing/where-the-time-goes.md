@@ -5,7 +5,7 @@ It used 71 virtual machines of eight cores: 7 for read guards, 7 for send guards
 Their processors differ by up to a factor of two, and their traffic goes through tunnels that use their own cores.
 
 **The run failed.** No mail was lost or doubled, and all 960,461 sends were acknowledged. But 1,039 of 415,000 texts reached a connected follower late, by up to 19 s. All but two were among three posts to `all-staff` that were saved 3 s into the storm.
-Of the wakers, 39,402 were [mimes](mimes.md) and 398 were whole. The mimes had a fault: they asked again for reads whose answers only waited behind a download, and so got 22% more packets than the whole ones. In the worst second some workers' processes waited 0.3 s for a core. So the waits are partly the lab's, and the mimes overstated the load on the hot swarms.
+Of the wakers, 39,402 were [mimes](mimes.md) and 398 were whole. The mimes got 22% more packets than the whole ones. In the worst second some workers' processes waited 0.3 s for a core. So the waits are partly the lab's, and the mimes overstated the load on the hot swarms.
 
 | | |
 |---|---|
@@ -47,7 +47,7 @@ The members' emulated disks sleep, so that time counts as idle here. No machine 
 | of `all-staff` | 60,600 | 618 | 7 onions and 74 kB, with later polls and posts |
 | of the book | 17,500 | 433 | 2 onions and 52 kB |
 
-That is about twice what the formats need, and most of the excess was the mimes' fault. The read guards sent 134 packets for each waker until the 90%, where 70 would do. One member's heap reached 557 MB, and the median one's was 36.
+That is about twice what the formats need, and some of the excess is the mimes'. A first guess blamed them for asking again too soon, but mending that took only 6% off their packets. [Their entry](mimes.md) has what is known. The read guards sent 134 packets for each waker until the 90%, where 70 would do. One member's heap reached 557 MB, and the median one's was 36.
 
 **The last were last because they waited for others.** The last 1% had 99 kB of mail where the first 90% had 91, and their first message came as early. They were spread evenly over the seven guards' machines, whose medians lay between 14.4 and 14.7 s.
 For 362 of those 398 the last message was a post to `all-staff`. A whole waker's read of those posts took 0.3 s once it was made. The time went before it, in waiting for that group's changed record.
