@@ -8,7 +8,7 @@ import shutil
 import signal
 
 from local_network import CONTROL, Worker, each, group, need, verdict, within
-from rig import Machine, admit, found, run, settle
+from rig import Machine, admit, found, run, settle, wait_for_all_copies
 
 _, _, (away, *burnt) = found()
 admin, author, reader, last, *newcomers = each(lambda _: Worker(), range(4 + (6 if CONTROL else 70)), 3)
@@ -17,6 +17,7 @@ need(author.send("team", "post") and author.send(reader.address, "text"), "a sen
 for newcomer in newcomers:
     admin("group", "add", "team", newcomer.address, "--wait").must()
 number = away.number()
+wait_for_all_copies([away, *burnt])
 each(lambda one: one.stop(signal.SIGKILL), [away, *burnt])
 for one in burnt:
     shutil.rmtree(one.data)

@@ -7,7 +7,7 @@ has the only copy: here it is the one survivor, from which `accept-loss` has gon
 import signal
 
 from local_network import CONTROL, Worker, each, need, verdict, within
-from rig import found, op, run
+from rig import found, op, run, wait_for_all_copies
 
 _, _, (survivor, *burnt) = found()
 sender, reader = Worker(), Worker()
@@ -16,6 +16,7 @@ op("network", "new-history", "--yes").must()
 if "hand over" not in op("node", "evict", survivor.number()).err:
     verdict(False, "after `new-history`, it says nothing of mail that waits to be handed over")
 numbers = [one.number() for one in burnt]
+wait_for_all_copies([survivor, *burnt])
 each(lambda one: one.stop(signal.SIGKILL), burnt)
 need(within(30, lambda: run("node", "declare-lost", *numbers).code == 0), "they were not declared lost")
 if not CONTROL:

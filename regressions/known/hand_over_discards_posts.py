@@ -11,7 +11,7 @@ import sys
 import time
 
 from local_network import CONTROL, Worker, each, group, need, verdict, within
-from rig import Machine, admit, found, run, settle
+from rig import Machine, admit, found, run, settle, wait_for_all_copies
 
 MIRRORED = "--mirrored" in sys.argv
 _, _, storage = found(storage=10 if MIRRORED else 5)
@@ -22,6 +22,7 @@ for author, reader in pairs:
 swarm = run("swarm", "list", "--json").must().lines("swarm")[0]["swarm"]
 away, *burnt = members = [one for one in storage if one.listed().get("swarm") == swarm]
 others, number = [one for one in storage if one not in members], away.number()
+wait_for_all_copies(members)
 each(lambda one: one.stop(signal.SIGKILL), members)
 for one in burnt:
     shutil.rmtree(one.data)

@@ -9,7 +9,7 @@ import subprocess
 import time
 
 from local_network import CONTROL, Worker, each, need, verdict, within
-from rig import Machine, admit, found, random_file, restore_images, run, settle, spawn
+from rig import Machine, admit, found, random_file, restore_images, run, settle, spawn, wait_for_all_copies
 
 RETENTION, BYTES = 25, 20_000_000
 _, _, (away, *restored) = found()
@@ -37,6 +37,7 @@ sender(*(words if CONTROL else ["sync"])).must()
 need([line["state"] for line in sender("history", reader.address).lines("message")] == ["saved"], "it was not saved")
 need(sender.send(reader.address, "a text"), "the text was not saved")
 time.sleep(2)
+wait_for_all_copies([away, *restored])
 each(lambda one: one.stop(signal.SIGKILL), [away, *restored])
 restore_images(restored)
 need(within(30, lambda: run("node", "declare-lost", number).code == 0), "it was not declared lost")

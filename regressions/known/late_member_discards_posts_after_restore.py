@@ -8,7 +8,7 @@ Their authors never return; the admins, who read, put the records back.
 import signal
 
 from local_network import CONTROL, Worker, each, group, need, verdict, within
-from rig import back_up_everything, found, restore_images, run, settle
+from rig import back_up_everything, found, restore_images, run, settle, wait_for_all_copies
 
 directory, relays, members = found()
 away, *restored = machines = members + directory + relays
@@ -17,6 +17,7 @@ back_up_everything(machines)
 each(lambda pair: group("team", pair[1], [pair[0]]), pairs, 3)
 for author, admin in pairs:
     need(author.send("team", "post") and author.send(admin.address, "text"), "a send was not saved")
+wait_for_all_copies(members)
 each(lambda one: one.stop(signal.SIGKILL), machines, len(machines))
 away.reboot()
 restore_images(restored)

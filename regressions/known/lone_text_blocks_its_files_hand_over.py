@@ -8,7 +8,7 @@ import shutil
 import signal
 
 from local_network import CONTROL, Worker, each, need, verdict, within
-from rig import Machine, admit, found, random_file, run, settle
+from rig import Machine, admit, found, random_file, run, settle, wait_for_all_copies
 
 _, _, (away, *burnt) = found()
 sender, reader, file = Worker(), Worker(), random_file(100_000)
@@ -17,6 +17,7 @@ sender("send", reader.address, "the survey", "--file", file, "--keep-location", 
 row = sender("history", reader.address).must().lines("message")[0]["row"]
 sender("delete", row, "--file").must()
 number = away.number()
+wait_for_all_copies([away, *burnt])
 each(lambda one: one.stop(signal.SIGKILL), [away, *burnt])
 for one in burnt:
     shutil.rmtree(one.data)

@@ -9,7 +9,7 @@ import signal
 import time
 
 from local_network import CONTROL, Worker, each, need, verdict, within
-from rig import Machine, admit, found, noise, random_file, run, settle
+from rig import Machine, admit, found, noise, random_file, run, settle, wait_for_all_copies
 
 _, _, (away, *burnt) = found()
 sender, reader, text = Worker(), Worker(), noise(20_000)
@@ -18,6 +18,7 @@ sender("send", reader.address, "-", "--file", random_file(100_000), "--keep-loca
 sender("delete", sender("history", reader.address).must().lines("message")[0]["row"], "--file").must()
 number = away.number()
 time.sleep(1)
+wait_for_all_copies([away, *burnt])
 each(lambda one: one.stop(signal.SIGKILL), [away, *burnt])
 for one in burnt:
     shutil.rmtree(one.data)

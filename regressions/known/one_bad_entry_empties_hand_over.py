@@ -9,7 +9,7 @@ import signal
 import struct
 
 from local_network import CONTROL, Worker, each, need, verdict, within
-from rig import Machine, admit, flip, found, run, settle
+from rig import Machine, admit, flip, found, run, settle, wait_for_all_copies
 
 CUSTODY = bytes([2, 10])
 _, _, (away, *burnt) = found()
@@ -17,6 +17,7 @@ sender, reader = Worker(), Worker()
 for number in range(5):
     need(sender.send(reader.address, f"text {number}"), "a send was not saved")
 name = away.number()
+wait_for_all_copies([away, *burnt])
 away.stop()
 each(lambda one: one.stop(signal.SIGKILL), burnt)
 for one in burnt:

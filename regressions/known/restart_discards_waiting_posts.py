@@ -10,7 +10,7 @@ import signal
 import time
 
 from local_network import CONTROL, Worker, each, group, need, verdict, within
-from rig import Machine, admit, found, op, run, say, settle
+from rig import Machine, admit, found, op, run, say, settle, wait_for_all_copies
 
 RETENTION = 280
 _, _, (away, *burnt) = found()
@@ -19,6 +19,7 @@ pairs = each(lambda _: (Worker(), Worker()), range(3), 3)
 each(lambda pair: group("team", pair[0], [pair[1]]), pairs, 3)
 need(all(author.send("team", "post") for author, _ in pairs), "a post was not saved")
 saved, number = time.monotonic(), away.number()
+wait_for_all_copies([away, *burnt])
 each(lambda one: one.stop(signal.SIGKILL), [away, *burnt])
 for one in burnt:
     shutil.rmtree(one.data)

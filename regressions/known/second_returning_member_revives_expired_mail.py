@@ -9,13 +9,14 @@ import signal
 import time
 
 from local_network import CONTROL, Worker, each, need, verdict, within
-from rig import Machine, admit, found, op, run, say, settle
+from rig import Machine, admit, found, op, run, say, settle, wait_for_all_copies
 
 RETENTION = 50
 _, _, (first, second, *burnt) = found()
 op("network", "set", "--retention", f"{RETENTION}s", "--yes").must()
 sender, reader, numbers = Worker(), Worker(), [first.number(), second.number()]
 need(sender.send(reader.address, "saved"), "mail does not flow")
+wait_for_all_copies([first, second, *burnt])
 each(lambda one: one.stop(signal.SIGKILL), [first, second, *burnt])
 for one in burnt:
     shutil.rmtree(one.data)

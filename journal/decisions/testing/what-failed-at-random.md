@@ -35,3 +35,11 @@ The timed scripts passed twice at loads like those of CI, or higher, so the orde
 ## A run beside eight builds
 At loads of 340 to 500, on `44dc9c3a`, a run was stopped after 147 scripts. Seven of those had failed or given no verdict, nearly all by a set-up's time running out, and they were not traced.
 The page's test of copying an address missed the word "Copied", which stands for only a moment. The page now notes that word itself, and the test reads the note.
+
+## A survivor that never had the mail
+A cold run on `4a63d31d` failed one script, `known/second_returning_member_revives_expired_mail`, with "the mail was not handed over". That reads like a loss, and is not [N4600's symptom](../../bugs/N4600-hand-over-did-not-end.md).
+
+The script kills all five members as soon as a send is saved, wipes three, and expects one named survivor to have the mail. But a send is saved once any three have it.
+In 301 runs of its first part on crowded cores, that survivor's log was behind in 11. The mail was missing once, in a run in which the survivor was three entries behind. It came in all 290 runs in which the survivor was level.
+
+Ten scripts made that assumption. They now wait until every member has the whole log before they kill any, and their verdicts are unchanged. Nobody else has read that edit.
