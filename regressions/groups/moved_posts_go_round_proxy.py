@@ -13,7 +13,13 @@ group("first", admin, [worker])
 change(admin, "create", "second", worker.address)
 worker("sync").must()
 change(admin, "remove", "first", worker.address)
-need(worker("send", "first", "stranded", "--wait", "--timeout", 3).code == 3, "the post was not refused")
+sent = worker("send", "first", "stranded", "--wait", "--timeout", 3)
+# The post is unknown, not refused, if an attempt went unanswered. Either way the outbox says why it waits.
+need(sent.code in (3, 4), f"`send` exited with {sent.code}: {sent.err[-200:]}")
+if sent.code == 4:
+    worker("sync")
+waiting = [(line["text"], line["reason"]) for line in worker("outbox").must().lines("message")]
+need(waiting == [("stranded", "you are no longer in the group")], f"the post was not turned down: {waiting}")
 if not CONTROL:
     spawn("--home", worker.home, "fetch", "--follow", stdout=subprocess.DEVNULL)
     time.sleep(2)

@@ -7,8 +7,9 @@ off, and the admin vouches and adds one more. That member returns with the post,
 import shutil
 import signal
 
+from copies import wait_for_all_copies
 from local_network import CONTROL, Worker, each, group, need, verdict, within
-from rig import Machine, admit, found, run, settle, wait_for_all_copies
+from rig import Machine, admit, found, run, settle
 
 _, _, (away, *burnt) = found()
 admin, author, reader, last, *newcomers = each(lambda _: Worker(), range(4 + (6 if CONTROL else 70)), 3)

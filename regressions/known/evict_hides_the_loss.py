@@ -6,8 +6,9 @@ has the only copy: here it is the one survivor, from which `accept-loss` has gon
 
 import signal
 
+from copies import wait_for_all_copies
 from local_network import CONTROL, Worker, each, need, verdict, within
-from rig import found, op, run, wait_for_all_copies
+from rig import found, op, run
 
 _, _, (survivor, *burnt) = found()
 sender, reader = Worker(), Worker()

@@ -10,8 +10,9 @@ import signal
 import sys
 import time
 
+from copies import wait_for_all_copies
 from local_network import CONTROL, Worker, each, group, need, verdict, within
-from rig import Machine, admit, found, run, settle, wait_for_all_copies
+from rig import Machine, admit, found, run, settle
 
 MIRRORED = "--mirrored" in sys.argv
 _, _, storage = found(storage=10 if MIRRORED else 5)

@@ -8,8 +8,9 @@ import signal
 import subprocess
 import time
 
+from copies import wait_for_all_copies
 from local_network import CONTROL, Worker, each, need, verdict, within
-from rig import Machine, admit, found, random_file, restore_images, run, settle, spawn, wait_for_all_copies
+from rig import Machine, admit, found, random_file, restore_images, run, settle, spawn
 
 RETENTION, BYTES = 25, 20_000_000
 _, _, (away, *restored) = found()

@@ -3,6 +3,7 @@ Control: the founder is not restarted when the survivor comes back."""
 
 import time
 
+from copies import wait_for_all_copies
 from local_network import CONTROL, Worker, each, need, run, verdict, within
 from rig import Machine, admit, flip, found, noise, op, say, settle
 
@@ -13,6 +14,7 @@ for text in texts:
 founder, survivor, *gone = members
 numbers = [member.number() for member in members[1:]]
 time.sleep(2)
+wait_for_all_copies(members)
 each(Machine.stop, members)
 flip(*founder.largest_entry())
 founder.start()

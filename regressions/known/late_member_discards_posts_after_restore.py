@@ -7,8 +7,9 @@ Their authors never return; the admins, who read, put the records back.
 
 import signal
 
+from copies import wait_for_all_copies
 from local_network import CONTROL, Worker, each, group, need, verdict, within
-from rig import back_up_everything, found, restore_images, run, settle, wait_for_all_copies
+from rig import back_up_everything, found, restore_images, run, settle
 
 directory, relays, members = found()
 away, *restored = machines = members + directory + relays

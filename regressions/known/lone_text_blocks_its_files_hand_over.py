@@ -7,8 +7,9 @@ The member then returns with the whole message. Its file must reach the reader (
 import shutil
 import signal
 
+from copies import wait_for_all_copies
 from local_network import CONTROL, Worker, each, need, verdict, within
-from rig import Machine, admit, found, random_file, run, settle, wait_for_all_copies
+from rig import Machine, admit, found, random_file, run, settle
 
 _, _, (away, *burnt) = found()
 sender, reader, file = Worker(), Worker(), random_file(100_000)

@@ -8,8 +8,9 @@ import shutil
 import signal
 import time
 
+from copies import wait_for_all_copies
 from local_network import CONTROL, Worker, each, need, verdict, within
-from rig import Machine, admit, found, noise, random_file, run, settle, wait_for_all_copies
+from rig import Machine, admit, found, noise, random_file, run, settle
 
 _, _, (away, *burnt) = found()
 sender, reader, text = Worker(), Worker(), noise(20_000)

@@ -8,6 +8,7 @@ and hand that mail over, and never delete them (M5, C18, B6).
 import signal
 import time
 
+from copies import wait_for_all_copies
 from local_network import CONTROL, Worker, each, need, verdict, within
 from rig import Machine, found, restore_images, run, settle
 
@@ -25,6 +26,7 @@ for act in lambda one: one.tell(signal.SIGSTOP), Machine.back_up, lambda one: on
     each(act, machines)
 send_to_all("after the backup", 1)
 time.sleep(3)
+wait_for_all_copies(members)
 each(lambda one: one.stop(signal.SIGKILL), machines, len(machines))
 away.reboot()
 restore_images(restored)

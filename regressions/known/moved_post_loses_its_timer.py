@@ -1,5 +1,5 @@
 """A post is written under a timer, and `group move-posts` sends it to a group that has none. "Each message keeps the timer that its
-author saw" (docs/worker/field-guide.md), so it must still disappear.
+author saw" (docs/reference/device.md), so it must still disappear.
 
 --control: the post is not moved.
 """

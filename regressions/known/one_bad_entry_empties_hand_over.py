@@ -8,8 +8,9 @@ import shutil
 import signal
 import struct
 
+from copies import wait_for_all_copies
 from local_network import CONTROL, Worker, each, need, verdict, within
-from rig import Machine, admit, flip, found, run, settle, wait_for_all_copies
+from rig import Machine, admit, flip, found, run, settle
 
 CUSTODY = bytes([2, 10])
 _, _, (away, *burnt) = found()

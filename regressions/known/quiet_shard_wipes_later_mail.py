@@ -7,6 +7,7 @@ declared lost and replaced, and returns with the only copy of later mail. It mus
 import signal
 import time
 
+from copies import wait_for_all_copies
 from local_network import CONTROL, Worker, each, need, verdict, within
 from rig import Machine, admit, found, restore_images, run, settle
 
@@ -29,6 +30,7 @@ for act in lambda one: one.tell(signal.SIGSTOP), Machine.back_up, lambda one: on
     each(act, machines)
 send_to_all("after the backup")
 time.sleep(3)
+wait_for_all_copies(members)
 each(lambda one: one.stop(signal.SIGKILL), machines, len(machines))
 away.reboot()
 restore_images(restored)

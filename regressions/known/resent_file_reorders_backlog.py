@@ -3,8 +3,9 @@ which was sent again later. Promises: B2, C6, W7, W11. Control: the file is not 
 
 import time
 
+from copies import wait_for_all_copies
 from local_network import CONTROL, Worker, each, need, run, verdict, within
-from rig import Machine, admit, flip, found, op, random_file, settle
+from rig import Machine, admit, flip, found, op, random_file, settle, wait_until_beyond_repair
 
 _, _, members = found()
 sender, reader, file = Worker(), Worker(), random_file(100_000)
@@ -14,6 +15,7 @@ need(sender.send(reader.address, "after"), "a send was not saved")
 founder, *gone = members
 numbers = [member.number() for member in gone]
 time.sleep(2)
+wait_for_all_copies(members)
 each(Machine.stop, members)
 flip(*founder.largest_entry())
 founder.start()
@@ -21,7 +23,7 @@ op("node", "declare-lost", *numbers).must()
 admit(*(Machine(f"new{n}") for n in range(4)))
 need(within(60, lambda: "--yes" in run("network", "accept-loss", "swarm1").err), "no shard was stranded")
 op("network", "accept-loss", "swarm1", "--yes")
-need(within(60, lambda: "damaged" in run("network", "status").out), "the status never named the damage")
+wait_until_beyond_repair()
 op("network", "accept-loss", "swarm1", "--yes")
 settle("40s")
 written = [f"step {number} {'x' * 2000}" for number in range(200)]

@@ -3,8 +3,9 @@ Control: no entry is damaged."""
 
 import time
 
+from copies import wait_for_all_copies
 from local_network import CONTROL, Worker, each, need, run, verdict, within
-from rig import Machine, admit, flip, found, op, random_file, settle
+from rig import Machine, admit, flip, found, op, random_file, settle, wait_until_beyond_repair
 
 _, _, members = found()
 sender, reader, file = Worker(), Worker(), random_file(100_000)
@@ -15,6 +16,7 @@ need(sender.send(reader.address, "after"), "a send was not saved")
 founder, *gone = members
 numbers = [member.number() for member in gone]
 time.sleep(2)
+wait_for_all_copies(members)
 each(Machine.stop, members)
 if not CONTROL:
     flip(*founder.largest_entry())
@@ -24,7 +26,7 @@ admit(*(Machine(f"new{n}") for n in range(4)))
 need(within(60, lambda: "--yes" in run("network", "accept-loss", "swarm1").err), "no shard was stranded")
 op("network", "accept-loss", "swarm1", "--yes")
 if not CONTROL:
-    need(within(60, lambda: "damaged" in run("network", "status").out), "the status never named the damage")
+    wait_until_beyond_repair()
     op("network", "accept-loss", "swarm1", "--yes")
 settle("40s")
 need(within(30, lambda: "after" in reader.fetch()), "the shard never served again")

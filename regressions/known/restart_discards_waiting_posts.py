@@ -9,8 +9,9 @@ import shutil
 import signal
 import time
 
+from copies import wait_for_all_copies
 from local_network import CONTROL, Worker, each, group, need, verdict, within
-from rig import Machine, admit, found, op, run, say, settle, wait_for_all_copies
+from rig import Machine, admit, found, op, run, say, settle
 
 RETENTION = 280
 _, _, (away, *burnt) = found()

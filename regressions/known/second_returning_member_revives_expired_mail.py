@@ -8,8 +8,9 @@ import shutil
 import signal
 import time
 
+from copies import wait_for_all_copies
 from local_network import CONTROL, Worker, each, need, verdict, within
-from rig import Machine, admit, found, op, run, say, settle, wait_for_all_copies
+from rig import Machine, admit, found, op, run, say, settle
 
 RETENTION = 50
 _, _, (first, second, *burnt) = found()

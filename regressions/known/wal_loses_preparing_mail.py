@@ -1,5 +1,5 @@
 """K6 for what the page has taken and is still preparing: it survives harm to `mail.db-wal` after a crash, or its loss
-is reported. Promises: U5, W30, docs/worker/field-guide.md ("They are on disk by then"). Control: the crash alone."""
+is reported. Promises: U5, W30, docs/reference/device.md ("They are on disk by then"). Control: the crash alone."""
 
 import signal
 

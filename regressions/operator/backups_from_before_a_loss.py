@@ -4,6 +4,7 @@ Promises: O11, O14. Control: two go back."""
 import shutil
 import signal
 
+from copies import wait_for_all_copies
 from fleet import Machine, found, op, say, settle
 from local_network import CONTROL, Worker, each, need, verdict, within
 
@@ -22,6 +23,7 @@ need(
     "no loss was accepted",
 )
 need(all(each(lambda reader: reader.send(reader.address, "saved", 30), readers)), "mail was not saved")
+wait_for_all_copies(storage)
 each(lambda machine: machine.switch_off(signal.SIGKILL), storage)
 each(Machine.restore_image, storage[: 2 if CONTROL else 4])
 each(Machine.start, storage)

@@ -6,6 +6,7 @@ import os
 import signal
 import time
 
+from copies import wait_for_all_copies
 from fleet import Machine, found, op, settle
 from local_network import CONTROL, ROOT, Worker, each, need, verdict
 
@@ -23,6 +24,7 @@ readers = each(lambda _: Worker(), range(6))
 for reader in readers:
     (ROOT / "file").write_bytes(os.urandom(500_000))
     reader("send", reader.address, "saved", "--file", ROOT / "file", "--wait").must()
+wait_for_all_copies(storage)
 replace(storage[:3], ["t1", "t2", "t3"])
 if CONTROL:
     replace(storage[4:], ["t4"])

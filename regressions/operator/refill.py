@@ -3,6 +3,7 @@
 import os
 import signal
 
+from copies import wait_for_all_copies
 from fleet import Machine, op, run, settle
 from local_network import ROOT, Worker, each, need, verdict, within
 
@@ -53,6 +54,7 @@ def begin_refill(storage, newcomers=3):
         need(len(readers) < 160, "a shard never got mail")
         readers += each(new_reader, range(8), 4)
     op("node", "ready", *(word for machine in survivors for word in ("--host", machine.name)), "--wait", "60s").must()
+    wait_for_all_copies(storage)
     lose(storage[:3])
     admit(f"t{n}" for n in range(newcomers))
     need(within(60, lambda: len(swarms()) == max(1, (newcomers + 2) // 6)), "the swarms were not formed")

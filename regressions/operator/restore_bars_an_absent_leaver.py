@@ -6,6 +6,7 @@ and is declared lost. When it returns, it must be let in, to hand over the mail 
 
 import signal
 
+from copies import wait_for_all_copies
 from fleet import Machine, found, numbers, op, settle
 from local_network import CONTROL, Worker, each, need, verdict, within
 
@@ -22,6 +23,7 @@ op("node", "retire", name, "--cancel").must()
 settle().must()
 need(all(sender.send(one.address, "saved") for one in readers), "mail does not flow")
 op("node", "ready", name, "--wait", "60s").must()
+wait_for_all_copies(members)
 each(lambda one: one.switch_off(signal.SIGKILL), machines)
 
 each(Machine.restore_image, restored)

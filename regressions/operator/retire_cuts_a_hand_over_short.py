@@ -9,6 +9,7 @@ import json
 import signal
 import time
 
+from copies import wait_for_all_copies
 from fleet import Machine, found, op, run, say, settle
 from local_network import CONTROL, Worker, each, need, verdict, within
 
@@ -17,6 +18,7 @@ _, _, old = found()
 sender, *readers = each(lambda _: Worker(), range(41))
 lines = "".join(json.dumps({"to": readers[n % 40].address, "text": f"text {n}"}) + "\n" for n in range(TEXTS))
 sender("send", "--json-lines", "--wait", "--timeout", 120, stdin=lines).must()
+wait_for_all_copies(old)
 each(lambda one: one.switch_off(signal.SIGKILL), old)
 op("node", "declare-lost", *(word for one in old for word in ("--host", one.name))).must()
 # Seven, so that the one which returns has no place, and its retirement nothing else to wait for.

@@ -8,6 +8,7 @@ import signal
 import subprocess
 from pathlib import Path
 
+from copies import wait_for_all_copies
 from fleet import Machine, found, numbers, op, settle
 from local_network import CONTROL, ROOT, Worker, each, need, verdict, within
 
@@ -23,6 +24,7 @@ each(lambda one: one.back_up(keys=True), machines)
 each(lambda one: one.process.send_signal(signal.SIGCONT), machines)
 need(all(sender.send(one.address, "saved") for one in readers), "mail does not flow")
 op("node", "ready", name, "--wait", "60s").must()
+wait_for_all_copies(members)
 each(lambda one: one.switch_off(signal.SIGKILL), machines)
 each(Machine.restore_image, restored)
 each(Machine.start, restored)

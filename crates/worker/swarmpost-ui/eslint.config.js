@@ -50,7 +50,7 @@ export default [
   { files: ["page/**"], languageOptions: { globals: globals.browser } },
   { files: ["page/**"], ignores: SPEAK_ENGLISH, rules: { "no-restricted-syntax": ["error", ...words] } },
   {
-    files: ["browser/**", "site.js", "words.js"],
+    files: ["browser/**", "order-functions.js", "site.js", "words.js"],
     languageOptions: { globals: { ...globals.node, ...globals.browser } },
   },
 ];

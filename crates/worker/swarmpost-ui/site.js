@@ -1,11 +1,12 @@
 // Usage: node site.js BOUND LANGUAGES OUT. Puts the web app's static files together, from the page, what wasm-bindgen
 // made, and the compiled catalogues.
 
+import { execFile, execFileSync } from "node:child_process";
 import { createHash } from "node:crypto";
-import { mkdirSync, readFileSync, readdirSync, rmSync, writeFileSync } from "node:fs";
+import { mkdirSync, readFileSync, readdirSync, rmSync, statSync, writeFileSync } from "node:fs";
 import { dirname, join, relative } from "node:path";
 import { promisify } from "node:util";
-import { brotliCompress, constants, gzipSync } from "node:zlib";
+import { brotliCompressSync, gzipSync } from "node:zlib";
 
 import { shortKey } from "./page/short-key.js";
 
@@ -16,6 +17,8 @@ const POLICY =
   "default-src 'none'; script-src 'self' 'wasm-unsafe-eval'; style-src 'self'; img-src 'self' blob:; " +
   "media-src blob:; manifest-src 'self'; connect-src 'self' https:; base-uri 'none'; form-action 'none'; " +
   "require-trusted-types-for 'script'; trusted-types own-scripts";
+
+const FOR_CODE = ["-c", "-q11", "-w24", "-l16", "-msb"];
 
 /** @type {Map<string, Buffer>} */
 const files = new Map();
@@ -63,10 +66,6 @@ add(languages, "languages");
 files.set("app/wasm/rtc.js", readFileSync(join(import.meta.dirname, "../swarmpost-carriers/js/rtc.js")));
 take("secret.js");
 put("shell.js", 'export { shell } from "./app/shell.js";\n');
-for (const path of [...files.keys()].filter((path) => path.endsWith(".js"))) {
-  // Only comments that have their lines to themselves, which needs no parser.
-  put(path, take(path).replace(/^ *(\/\/.*|\/\*\*((?!\*\/)[^])*\*\/)\n/gm, ""));
-}
 for (const path of [...files.keys()].filter((path) => /^languages\/.*json$/.test(path))) {
   const entries = Object.entries(JSON.parse(take(path)));
   const short = Object.fromEntries(entries.map(([english, forms]) => [shortKey(english), forms]));
@@ -83,12 +82,11 @@ put(
     .replace("</head>", `${head}${preloads}$&`)
     .replace("</body>", `${body}$&`),
 );
-for (const path of [...files.keys()].filter((path) => path.endsWith(".css"))) {
-  put(path, take(path).replace(/^ *\/\*[^]*?\*\/\n/gm, ""));
-}
 // Nothing in the page depends on how its lines are indented.
-for (const path of [...files.keys()].filter((path) => /\.(js|html|css)$/.test(path))) {
-  put(path, take(path).replace(/^\s+/gm, ""));
+put("index.html", take("index.html").replace(/^\s+/gm, ""));
+for (const [path, input] of [...files].filter(([path]) => /\.(js|css)$/.test(path))) {
+  const kind = path.endsWith(".css") ? ["--loader=css"] : ["--format=esm"];
+  files.set(path, execFileSync("esbuild", ["--minify", "--charset=utf8", "--log-level=error", ...kind], { input }));
 }
 const worker = take("app/service-worker.js");
 const hash = (/** @type {Buffer} */ data) => `sha256-${createHash("sha256").update(data).digest("base64")}`;
@@ -102,12 +100,14 @@ rmSync(out, { recursive: true, force: true });
 const sizes = await Promise.all(
   [...files].map(async ([path, data]) => {
     mkdirSync(dirname(join(out, path)), { recursive: true });
-    const packed = await promisify(brotliCompress)(data, { params: { [constants.BROTLI_PARAM_LGWIN]: 24 } });
-    writeFileSync(join(out, path), data);
+    const file = join(out, path);
+    writeFileSync(file, data);
     // For hosts that serve files which are compressed already.
-    writeFileSync(join(out, `${path}.br`), packed);
-    writeFileSync(join(out, `${path}.gz`), gzipSync(data, { level: 9 }));
-    return { path, bytes: packed.length };
+    writeFileSync(`${file}.gz`, gzipSync(data, { level: 9 }));
+    // In code, each byte is best guessed from the high bits of the one before. Node's encoder cannot be told so.
+    if (path.endsWith(".wasm")) await promisify(execFile)("brotli", [...FOR_CODE, file, `${file}.br`]);
+    else writeFileSync(`${file}.br`, brotliCompressSync(data));
+    return { path, bytes: statSync(`${file}.br`).size };
   }),
 );
 const sizesOf = (/** @type {RegExp} */ kind) => sizes.filter(({ path }) => kind.test(path)).map(({ bytes }) => bytes);

@@ -1,6 +1,5 @@
 """An organisation's bad day on three sites, written to FOLDER/record.jsonl for judge.py. Usage: day.py FOLDER SEED"""
 
-import itertools
 import os
 import random
 import shutil
@@ -10,17 +9,16 @@ import threading
 import time
 import traceback
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
 from pathlib import Path
-from signal import SIGCONT, SIGSTOP
 
-from cluster import ROUTER, WORKER_IP, Cluster, Record, both_ways, dropping, enter_sandbox, now
+from cluster import Record, enter_sandbox, now
 
 enter_sandbox()
+from outages import Fleet  # noqa: E402
 from owner import crash  # noqa: E402
-from users import MARKER, Page, Terminal, until  # noqa: E402
+from users import Page, Terminal, until  # noqa: E402
 
-SITES, APP = ["north", "south", "west"], "http://127.0.0.1:8080/"
+APP = "http://127.0.0.1:8080/"
 PEOPLE = ["Amina", "Bosco", "Chantal", "Dede", "Eli", "Fatou", "Grace", "Hawa", "Idris"]
 CALLER, SIGNS_OUT, LINKS_LATE, REMOVED, REVOKED, ON_PAGE, IN_APP = PEOPLE[0], *PEOPLE[3:]
 GROUPS = ["Water", "clinic"]
@@ -29,7 +27,9 @@ ROOT, SEED = Path(sys.argv[1]).resolve(), sys.argv[2]
 (ROOT / "homes").mkdir(parents=True)
 subprocess.run(["mount", "-t", "tmpfs", "-o", "mode=700", "homes", ROOT / "homes"], check=True)
 record = Record(ROOT / "record.jsonl")
-cluster, draw = Cluster(ROOT, record, "debug"), random.Random(SEED)
+draw = random.Random(SEED)
+cluster = Fleet(ROOT, record, draw)
+failing, site, settle = cluster.failing, cluster.site, cluster.heal
 pool, stopping, working = ThreadPoolExecutor(64), threading.Event(), []
 
 
@@ -50,35 +50,6 @@ def keep_busy(user):
                     user.act(own, recipients)
 
     working.append(pool.submit(work))
-
-
-@contextmanager
-def failing(how, nodes, seconds=10):
-    began = now()
-    print(f"{began:7.1f} {how}: {' '.join(node.name for node in nodes)}", flush=True)
-    others = [node.machine for node in cluster.nodes if node not in nodes] + [ROUTER]
-    for node in nodes if how != "cut" else ():
-        node.signal(SIGSTOP) if how == "pause" else node.stop()
-    with dropping(both_ways([node.machine for node in nodes], others) if how == "cut" else []):
-        yield
-        time.sleep(seconds)
-    for node in nodes if how != "cut" else ():
-        if how in ("power", "burn"):
-            shutil.rmtree(node.runtime, ignore_errors=True)
-        if how == "burn":
-            shutil.rmtree(node.folder / "data", ignore_errors=True)
-        node.signal(SIGCONT) if how == "pause" else node.start()
-    record("fault", how=how, nodes=[node.name for node in nodes], t0=began, t1=now())
-
-
-def settle():
-    assert cluster.settle(240), "the network did not heal"
-    time.sleep(4)
-
-
-def site():
-    name = draw.choice(SITES)
-    return [node for node in cluster.nodes if node.site == name]
 
 
 def change(what, whom, user, *words):
@@ -111,7 +82,6 @@ def enrol():
     app = Page(cluster, f"{IN_APP}.app")
     app.launch(registrar.must("web", "--link", APP, "--invite", invites / IN_APP)[0]["link"])
     until(lambda: app.press("Join"), "the app offers to join")
-    until(lambda: app.press("Later"), "the app shows the phrase")
 
     def are_enrolled():
         registrar("sync")
@@ -127,26 +97,7 @@ def enrol():
     return registrar, first, page, app
 
 
-def lose_swarm(members):
-    began = now()
-    with failing("burn", members, 3):
-        pass
-    until(lambda: cluster.operate("network", "accept-loss", "all", "--yes")[0] == 0, "the loss is accepted")
-    settle()
-    record("loss", t0=began, t1=now())
-
-
-def search_nodes(addresses):
-    secrets = [WORKER_IP, MARKER, "Chantal", *addresses]
-    for node in cluster.nodes:
-        node.stop()
-        data = b"".join(path.read_bytes() for path in [node.log, *node.folder.rglob("*")] if path.is_file())
-        leaks = [secret for secret in secrets if secret.encode() in data]
-        record("node", node=node.name, leaks=leaks, panicked=b"panicked" in node.log.read_bytes())
-
-
 def main():
-    cluster.sites = itertools.cycle(SITES)
     cluster.found(3, 9, 15, "--expect-nodes", 24)
     registrar, first, page, app = enrol()
     caller = first[CALLER]
@@ -194,7 +145,7 @@ def main():
     with failing("power", site()):
         pass
     settle()
-    lose_swarm(draw.choice(cluster.swarms()))
+    cluster.lose_swarm(draw.choice(cluster.swarms()))
     with failing("pause", draw.sample(cluster.nodes, 2)):
         pass
     settle()
@@ -210,7 +161,7 @@ def main():
     each(lambda user: user.read_all([name for name in PEOPLE + GROUPS if name != user.person]), users)
     for user in caller, linked[CALLER]:
         until(lambda: user.read_board(is_last=True), "the last board")
-    search_nodes([line["address"] for line in registrar.must("staff", "list") if line["address"]])
+    cluster.search(["Chantal", *(line["address"] for line in registrar.must("staff", "list") if line["address"])])
     record("end", devices=[user.name for user in users])
 
 

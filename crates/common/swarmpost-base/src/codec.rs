@@ -1,5 +1,7 @@
 //! The one binary encoding, postcard, and the version byte that leads every stored format.
 
+use std::io::{self, Write};
+
 use serde::{Deserialize, Serialize};
 
 /// Why bytes could not be read.
@@ -27,6 +29,9 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
 
 /// Appends the encoding of `value` to `bytes`.
 pub fn encode_onto<T: Serialize + ?Sized>(value: &T, bytes: &mut Vec<u8>) {
+    if cfg!(target_family = "wasm") {
+        return write(value, bytes);
+    }
     postcard::to_io(value, bytes).expect("plain data always encodes");
 }
 
@@ -37,8 +42,31 @@ pub fn encode_into<'a, T: Serialize + ?Sized>(value: &T, room: &'a mut [u8]) -> 
 
 /// The length of `value`'s encoding.
 pub fn encoded_len<T: Serialize + ?Sized>(value: &T) -> usize {
+    if cfg!(target_family = "wasm") {
+        let mut counter = Counter(0);
+        write(value, &mut counter);
+        return counter.0;
+    }
     postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
         .expect("plain data always encodes")
+}
+
+/// The web app measures and encodes by the same code, so that it has one serializer for each type and not two.
+fn write<T: Serialize + ?Sized>(value: &T, to: &mut dyn Write) {
+    postcard::to_io(value, to).expect("plain data always encodes");
+}
+
+struct Counter(usize);
+
+impl Write for Counter {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0 += bytes.len();
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 /// Decodes a value that fills `bytes` exactly.

@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::RngExt;
 use swarmpost_base::Random;
+use swarmpost_map::Duty;
 use swarmpost_streams::{Command, GuardEvent};
 use swarmpost_wire::link::{Hello, Interference, LinkId, Onion, Rates, StreamId, Target};
 use tokio::sync::mpsc;
@@ -29,6 +30,17 @@ pub struct Dialer {
     random: Arc<Mutex<Random>>,
     rings: Rings,
     map_start: Bytes,
+    lender: Option<mpsc::UnboundedSender<Borrower>>,
+}
+
+/// The far side of a read link that was never dialled. See [`Dialer::borrowing`].
+pub struct Borrower {
+    /// What its events must be tagged with.
+    pub id: LinkId,
+    /// Where they go.
+    pub events: mpsc::Sender<(LinkId, GuardEvent)>,
+    /// What its owner wants. It closes when they hang up.
+    pub commands: mpsc::UnboundedReceiver<Command>,
 }
 
 /// A link to a guard, from the start of its dial. Dropping it hangs up, without a [`GuardEvent::Closed`].
@@ -36,7 +48,7 @@ pub struct GuardLink {
     commands: mpsc::UnboundedSender<Command>,
     meter: Arc<Meter>,
     udp: Arc<Mutex<UdpRecord>>,
-    task: AbortHandle,
+    task: Option<AbortHandle>,
 }
 
 /// How a link stands.
@@ -86,12 +98,19 @@ impl Dialer {
             random: Arc::new(random.into()),
             rings: Rings::default(),
             map_start: Bytes::new(),
+            lender: None,
         }
     }
 
     /// The same dialler, whose links ask only for the rest of the update that begins with `map_start`.
     pub fn resuming(&self, map_start: Bytes) -> Self {
         Self { map_start, ..self.clone() }
+    }
+
+    /// The same dialler, whose read links go to the receiver, so that a second reader on one device can share the first's.
+    pub fn borrowing(&self) -> (Self, mpsc::UnboundedReceiver<Borrower>) {
+        let (lender, borrowers) = mpsc::unbounded_channel();
+        (Self { lender: Some(lender), ..self.clone() }, borrowers)
     }
 
     /// Starts to dial, by QUIC and then by TCP too if UDP is silent. Events are tagged with `id`.
@@ -117,6 +136,10 @@ impl Dialer {
     ) -> GuardLink {
         let (commands, inbox) = mpsc::unbounded_channel();
         let meter = Arc::new(Meter::new(self.device.clone()));
+        if let Some(lender) = self.lender.as_ref().filter(|it| hello.duty == Duty::Read && !it.is_closed()) {
+            lender.send(Borrower { id, events, commands: inbox }).ok();
+            return GuardLink { commands, meter, udp: self.udp.clone(), task: None };
+        }
         let dial = Dial {
             sockets: self.sockets.clone(),
             meter: meter.clone(),
@@ -129,7 +152,7 @@ impl Dialer {
         };
         let task =
             tokio::spawn(Running { dial, inbox, id, events }.run(target, hello, self.map_start.clone()));
-        GuardLink { commands, meter, udp: self.udp.clone(), task: task.abort_handle() }
+        GuardLink { commands, meter, udp: self.udp.clone(), task: Some(task.abort_handle()) }
     }
 
     /// Asks whether a relay is there, by one small packet of UDP or by opening a TCP connection and closing it again.
@@ -225,6 +248,6 @@ impl GuardLink {
 impl Drop for GuardLink {
     fn drop(&mut self) {
         note_end(&self.meter, &self.udp);
-        self.task.abort();
+        self.task.iter().for_each(AbortHandle::abort);
     }
 }

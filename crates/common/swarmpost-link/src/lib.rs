@@ -25,13 +25,13 @@ mod udp_record;
 mod ways;
 mod web_tls;
 
-pub use dialer::{Dialer, GuardLink, LinkStatus};
+pub use dialer::{Borrower, Dialer, GuardLink, LinkStatus};
 pub use door::{Door, Turn};
 pub use guard_tls::GuardTls;
 pub use proxy::ProxySetting;
 pub use quinn;
 pub use sockets::{ByteStream, Connecting, Routing, Sockets, SystemSockets, lacks_bbr, tune_for_bad_links};
-pub use swarmpost_streams::{GuardEvent, STREAMS_MAX, frame, violation};
+pub use swarmpost_streams::{Command, GuardEvent, STREAMS_MAX, frame, violation};
 pub use web_tls::WebIdentity;
 
 use std::sync::{Mutex, MutexGuard};

@@ -41,6 +41,11 @@ impl Patience {
         }
     }
 
+    /// Whether nothing has ever been answered, so that the link may be of any length.
+    pub fn is_untimed(&self) -> bool {
+        self.answered_at.is_none()
+    }
+
     /// What the last answer took, if that was very long.
     pub fn slowness(&self) -> Option<Duration> {
         let is_recent = self.answered_at?.elapsed() < SLOW_TIMES * self.answer_time;

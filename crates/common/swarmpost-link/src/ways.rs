@@ -97,6 +97,8 @@ impl Dial {
         let (mut running, mut obstacle) = (JoinSet::new(), None);
         let (began, mut started) = (Instant::now(), Instant::now());
         let has_given_up = watch::Sender::new(false);
+        // A proxy says nothing for several round trips, and waiting for it repeats no packets of a handshake.
+        let is_proxy_untimed = self.sockets.uses_proxy() && lock(&self.meter.device).patience.is_untimed();
         loop {
             let readings = *lock(&self.meter.link);
             let [stalled_after, silence_max, dial_wait] =
@@ -113,6 +115,7 @@ impl Dial {
                     lock(&self.meter.device).patience.stretch(*gap, 2)
                 }
                 Some((gap, _)) => *gap,
+                None if is_proxy_untimed => PROXY_WAIT + DIAL_WAIT,
                 None if readings.received > 0 => dial_wait,
                 None => silence_max.saturating_sub(started - began).max(stalled_after).max(handshake_wait),
             };

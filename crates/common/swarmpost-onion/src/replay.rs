@@ -118,6 +118,14 @@ impl ReplayRecord {
         }
     }
 
+    /// As [`Self::write_out`], for any thread. A write that fails leaves zeros in the file, which match no onion.
+    pub fn write_later(&mut self) -> Option<impl FnOnce() + Send + use<>> {
+        (!self.unwritten.is_empty()).then_some(())?;
+        let (tags, file, offset) = (std::mem::take(&mut self.unwritten), self.file.clone(), self.file_bytes);
+        self.file_bytes += tags.len() as u64;
+        Some(move || drop(file.write_at(&tags, offset)))
+    }
+
     /// Appends the tags of those of `names` that it holds, and returns the file to sync. Their first write may have failed.
     pub fn write_again(&mut self, names: &[HeaderName]) -> io::Result<Option<Arc<dyn File>>> {
         let tags = Vec::from_iter(

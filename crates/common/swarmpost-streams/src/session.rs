@@ -17,7 +17,7 @@ const MAP_STEP_BYTES: usize = 512;
 const DOWN_BYTES_MAX: usize = REPLY_FRAME_BYTES_MAX + 64;
 
 /// Something that happened on a link.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub enum GuardEvent {
     /// The handshake is done, and queued onions are leaving.
     Up {

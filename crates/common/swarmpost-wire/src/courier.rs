@@ -14,7 +14,7 @@ pub const CARRIED: Extra<()> = Extra::new(61);
 pub const READ_AT: Extra<WallTime> = Extra::new(60);
 
 /// The most routes that one such onion has. Its courier offers them one at a time.
-pub const CARRIED_ROUTES_MAX: usize = 8;
+pub const CARRIED_ROUTES_MAX: usize = 16;
 /// See [`CARRIED`].
 pub const SETTLED_BYTES: usize = 2048;
 /// The most that one read collects.

@@ -7,9 +7,10 @@ use std::{io, mem, time::Duration};
 
 use bytes::Bytes;
 use swarmpost_base::{Moment, NetworkId, NodeId, ShardId, WallTime, codec};
-use swarmpost_log::{with_checksum, without_checksum};
+use swarmpost_disk::Disk;
+use swarmpost_log::{if_readable, with_checksum, without_checksum};
 use swarmpost_map::{EpochName, Epochs, History, Network, NodeRole};
-use swarmpost_service::{Action, Disks, JobId};
+use swarmpost_service::{Action, Disks, JobId, Running};
 use swarmpost_wire::report::{Control, Progress, Reached};
 
 use crate::witnessing::{Witnessing, all_shards};
@@ -44,13 +45,34 @@ pub(crate) struct ProgressRecord {
     next_write: Moment,
     /// No time in `heard_at` is later, once it has been looked through.
     last_heard_at: Option<WallTime>,
+    /// Whether the disk has yet to give the file up. Nothing may be written over it until then.
+    is_unread: bool,
+    reading: Option<Running<io::Result<Stored>>>,
+}
+
+/// The file as it was found, or nothing.
+#[derive(Default)]
+struct Stored {
+    bytes: Vec<u8>,
+    birth: Option<u64>,
+}
+
+impl Stored {
+    fn read(disk: &(dyn Disk + 'static)) -> io::Result<Self> {
+        let Some(bytes) = disk.read(FILE)? else { return Ok(Self::default()) };
+        Ok(Self { bytes, birth: Some(disk.birth(FILE)?) })
+    }
 }
 
 impl ProgressRecord {
-    /// A file that cannot be read says nothing. The other nodes have it too.
     pub fn load(disks: &Disks, network: &Network) -> Self {
-        let bytes = disks.data.read(FILE).ok().flatten().unwrap_or_default();
-        let own = without_checksum(&bytes)
+        let unread = |_| Self { is_unread: true, ..Self::default() };
+        Stored::read(&*disks.data).map_or_else(unread, |stored| Self::of(&stored, network))
+    }
+
+    /// A file that is damaged says nothing. The other nodes have it too.
+    fn of(stored: &Stored, network: &Network) -> Self {
+        let own = without_checksum(&stored.bytes)
             .and_then(Self::decode)
             .filter(|(id, ..)| *id == network.map.network_id());
         let (_, birth, mut record) = own.unwrap_or_default();
@@ -60,11 +82,46 @@ impl ProgressRecord {
         if birth.is_none() && is_older {
             (record.witnessing, record.is_stale) =
                 (Witnessing::of(all_shards(network).collect()), !network.map.shards.is_empty());
-        } else if birth.is_some() && birth != disks.data.birth(FILE).ok() {
+        } else if birth.is_some() && birth != stored.birth {
             tracing::warn!("the data folder is a copy, so this node vouches for no swarm that has rebooted");
             record.witnessing = Witnessing::default();
         }
         record
+    }
+
+    /// Adds the file's record to what has been heard since the start.
+    fn merge(&mut self, stored: Self) {
+        if self.is_empty() {
+            self.known.history_start = stored.known.history_start;
+        }
+        let is_comparable = self.known.history_start == stored.known.history_start;
+        for (shard, reached) in stored.known.shards.into_iter().filter(|_| is_comparable) {
+            if self.known.shards.get(&shard) < Some(&reached) {
+                self.known.shards.insert(shard, reached);
+                self.epochs.remove(&shard);
+                self.epochs.extend(stored.epochs.get_key_value(&shard));
+                self.heard_at.extend(stored.heard_at.get_key_value(&shard));
+            }
+        }
+        self.witnessing.shards.extend(stored.witnessing.shards);
+        (self.is_unread, self.is_stale, self.is_untold, self.last_heard_at) = (false, true, true, None);
+    }
+
+    /// Tries the file that the disk would not give at the start. Returns when to come back.
+    fn read_late(
+        &mut self,
+        now: Moment,
+        disks: &Disks,
+        last_job: &mut JobId,
+        out: &mut Vec<Action>,
+    ) -> Moment {
+        if self.reading.is_none() && now >= self.next_write {
+            let disk = disks.data.clone();
+            let read = move || Ok(if_readable(&disk, "", || Stored::read(&*disk))?.unwrap_or_default());
+            self.reading = Some(Running::start(last_job, out, read));
+            self.next_write = now + WRITE_GAP;
+        }
+        if self.reading.is_some() { NEVER } else { self.next_write }
     }
 
     fn decode(bytes: &[u8]) -> Option<(NetworkId, Option<u64>, Self)> {
@@ -229,6 +286,10 @@ impl ProgressRecord {
         if !me.is_some_and(|me| is_directory(network, me)) {
             return NEVER;
         }
+        if let Some(result) = self.reading.as_mut().and_then(Running::take) {
+            self.reading = None;
+            result.into_iter().for_each(|stored| self.merge(Self::of(&stored, network)));
+        }
         self.witnessing.review(network);
         if self.witnessing.take_growth() {
             // A power cut must not find a founding, or the operator's word, unstored for long.
@@ -249,6 +310,9 @@ impl ProgressRecord {
                     .filter(|node| Some(*node) != me)
                     .for_each(|node| send(out, node, &frame));
             }
+        }
+        if self.is_unread {
+            return self.read_late(now, disks, last_job, out);
         }
         if !self.is_stale || self.writing.is_some() {
             return NEVER;

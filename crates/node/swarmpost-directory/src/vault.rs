@@ -6,7 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::{io, mem, sync::Arc};
 
 use swarmpost_base::{Moment, NetworkId, NodeId, ShardId, codec};
-use swarmpost_disk::{Disk, is_unreadable};
+use swarmpost_disk::Disk;
+use swarmpost_log::if_readable;
 use swarmpost_map::NodeRole;
 use swarmpost_service::{Action, CallId, Context, Running};
 use swarmpost_wire::deposits::{Change, Deposit, Deposits, NEWS, Slip, Stock};
@@ -124,10 +125,7 @@ struct Files {
 impl Files {
     /// What is damaged is as good as missing. The shard's leader sees that, and deposits it again.
     fn read(&self, shard: ShardId) -> io::Result<Deposits> {
-        let file = self
-            .disk
-            .read(&path(shard))
-            .or_else(|error| if is_unreadable(&error) { Ok(None) } else { Err(error) })?;
+        let file = if_readable(&self.disk, FOLDER, || self.disk.read(&path(shard)))?.flatten();
         let stored =
             file.and_then(|bytes| codec::decode_versioned::<(NetworkId, Deposits)>(VERSION, &bytes).ok());
         Ok(stored.filter(|(of, _)| *of == self.network).map(|(_, deposits)| deposits).unwrap_or_default())

@@ -12,6 +12,17 @@ use crate::{Error, Result};
 pub const SCRUB_NAME: &str = "scrubbed";
 const PROBE_NAME: &str = "probe.draft";
 
+/// What `read` gives, or `None` if it meets a bad sector. A disk that is failing as a whole is an error, and never an empty file.
+///
+/// To tell which, it may write a file in `folder` for a moment. Blocks.
+pub fn if_readable<T>(
+    disk: &Arc<dyn Disk>,
+    folder: &str,
+    read: impl Fn() -> io::Result<T>,
+) -> io::Result<Option<T>> {
+    Folder { disk: disk.clone(), name: folder.into() }.if_readable(read)
+}
+
 /// A log's folder.
 #[derive(Clone)]
 pub struct Folder {
@@ -21,7 +32,7 @@ pub struct Folder {
 
 impl Folder {
     pub fn path(&self, name: &str) -> String {
-        [&self.name, name].join("/")
+        if self.name.is_empty() { name.into() } else { [&self.name, name].join("/") }
     }
 
     pub fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>> {

@@ -16,6 +16,7 @@ use std::{io, ops::Range};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+pub use folder::if_readable;
 pub use log::{Log, Reading, Scrubbed};
 pub use record::{with_checksum, without_checksum};
 

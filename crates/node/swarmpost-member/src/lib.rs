@@ -19,6 +19,7 @@ mod checked;
 mod checkpoints;
 mod circuit;
 mod clock;
+mod clogs;
 #[allow(missing_docs)]
 mod command;
 mod custody;

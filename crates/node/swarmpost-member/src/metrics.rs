@@ -1,5 +1,7 @@
 //! What a member counts. None of it names a mailbox.
 
+use std::time::Duration;
+
 use swarmpost_onion::PeelError;
 use swarmpost_wire::mail::{NotSaved, Refusal, Reply};
 use swarmpost_wire::report::TURNED_AWAY;
@@ -9,6 +11,12 @@ use swarmpost_wire::report::TURNED_AWAY;
 pub struct Totals {
     pub onions: u64,
     pub receipts: u64,
+    pub reads_started: u64,
+    /// From their arrival until then.
+    pub read_wait: Duration,
+    pub onions_closed_in_queue: u64,
+    pub clogs: u64,
+    pub full_uplinks: u64,
     pub forwarded: u64,
     pub slow_readers_reset: u64,
     pub refused_no_quorum: u64,
@@ -18,6 +26,7 @@ pub struct Totals {
     sends_refused: u64,
     sends_unknown: u64,
     items_served: u64,
+    records_served: u64,
     refused_busy: u64,
     refused_mailbox_full: u64,
     refused_disk_full: u64,
@@ -44,13 +53,13 @@ impl Totals {
             Reply::Declined(refusal) => self.count_refusal(refusal),
             Reply::Page(page) => self.items_served += page.items.len() as u64,
             Reply::Part { body, .. } => self.items_served += u64::from(body.is_some()),
+            Reply::Record(page) => self.records_served += u64::from(page.end),
             Reply::Probed(_)
             | Reply::Marks(_)
             | Reply::Unmarked(_)
             | Reply::Collected(_)
             | Reply::Found(_)
             | Reply::Dropped
-            | Reply::Record(_)
             | Reply::RecordPut => {}
         }
     }
@@ -69,12 +78,18 @@ impl Totals {
         } += 1;
     }
 
-    pub fn named(&self) -> [(&'static str, u64); 16] {
+    pub fn named(&self) -> [(&'static str, u64); 22] {
         [
             ("member_onions_total", self.onions),
             ("member_onions_unreadable_total", self.onions_unreadable),
             ("member_onions_replayed_total", self.onions_replayed),
             ("member_receipts_total", self.receipts),
+            ("member_reads_started_total", self.reads_started),
+            ("member_read_wait_microseconds_total", self.read_wait.as_micros() as u64),
+            ("member_onions_closed_in_queue_total", self.onions_closed_in_queue),
+            ("member_links_clogged_total", self.clogs),
+            ("member_uplink_filled_total", self.full_uplinks),
+            ("member_records_served_total", self.records_served),
             ("member_forwarded_total", self.forwarded),
             ("member_slow_readers_reset_total", self.slow_readers_reset),
             ("member_sends_saved_total", self.sends_saved),

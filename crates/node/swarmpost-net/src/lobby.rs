@@ -9,8 +9,8 @@ use tokio::task::AbortHandle;
 
 use crate::lock;
 
-/// Long enough for a handshake on the worst link.
-const STAY_MAX: Duration = Duration::from_secs(40);
+/// Long enough for a handshake on the worst link. Through a proxy beside the relay, that is two whole round trips.
+const STAY_MAX: Duration = Duration::from_secs(60);
 
 /// A bounded set of greetings. When it is full the oldest goes, so abandoned connections cannot keep new ones out.
 #[derive(Clone)]

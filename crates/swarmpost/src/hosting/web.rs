@@ -17,10 +17,11 @@ const SERVICE_WORKER: &str = "service-worker.js";
 /// It tells the app's folder from another site's.
 const MANIFEST: &str = "app/manifest.json";
 const HOW_TO_BUILD: &str =
-    "the web app has not been built. In the source tree, with clang, Binaryen and Node.js installed, run:
+    "the web app has not been built. In the source tree, with clang, Binaryen, esbuild and Node.js installed, run:
   rustup target add wasm32-unknown-unknown
   rustup component add rust-src
   cargo install wasm-bindgen-cli --version 0.2.132
+  cargo install brotli
   crates/worker/swarmpost-web/build";
 
 #[derive(Args)]

@@ -252,7 +252,7 @@ async fn carry(session: &Session, paths: &[PathBuf], out: &Path, patience: Patie
         output.result("carried", &fields, format!("{name} is {}{lack}.", DecimalBytes(bytes)))?;
     }
     if unanswered.iter().any(|count| *count > 0) {
-        let why = "some requests were not answered: a swarm may be down, or a file too old. Take all the files back even so, since each has a new map";
+        let why = "some requests were not answered: a swarm may be down, or a file too old. If you can wait, run this again later: that works twice. Take all the files back even so, since each has a new map";
         return Err(Exit::Partial.because(why));
     } else if !left_out.is_empty() {
         return Err(Exit::Partial.because(format!("{} left out", count(left_out.len() as u64, "file"))));

@@ -217,6 +217,10 @@ fn reader(topic: Topic) -> String {
     format!("commands: {topic:?}")
 }
 
+fn has_lost_its_words(client: &Handle, row: Row) -> Result<bool, Error> {
+    client.call(ask::GetLine { row }).map(|line| line.superseded && !line.may_resend)
+}
+
 /// To follow a message, or a count of them, of which `row` is one.
 pub fn why_failed(client: &Handle, row: Row) -> Result<String, Error> {
     let entry = client.call(ask::GetEntry { row }).ok();
@@ -228,6 +232,11 @@ pub fn why_failed(client: &Handle, row: Row) -> Result<String, Error> {
         false if matches!(loss, Some(Loss::NameMoved | Loss::NameMovedSince)) => {
             let reason = client.call(ask::GetLine { row })?.reason.unwrap_or_default();
             format!("not sent; #{row} was addressed by a name, and {reason}")
+        }
+        false if loss == Some(Loss::GivenUp) && is_whole && has_lost_its_words(client, row)? => {
+            format!(
+                "lost by the network and not sent again; #{row} has been corrected or withdrawn, so write anew what is still wanted"
+            )
         }
         false if loss == Some(Loss::GivenUp) && is_whole => {
             format!(

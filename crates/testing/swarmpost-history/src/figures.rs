@@ -60,6 +60,9 @@ pub struct ClassFigures {
     pub packets_up_per_spell: Option<f64>,
     /// The same from the guards.
     pub packets_down_per_spell: Option<f64>,
+    /// How many spells those are the means of, and their standard deviations.
+    #[serde(skip)]
+    pub(crate) packets_scatter: (f64, [f64; 2]),
 }
 
 #[derive(Default)]
@@ -71,6 +74,7 @@ struct Samples {
     wire: Ratio,
     idle: Ratio,
     packets: [Ratio; 2],
+    packets_squared: [Ratio; 2],
 }
 
 impl Samples {
@@ -441,8 +445,9 @@ impl Measurer<'_> {
                 .map(|(bytes, _)| bytes)
                 .sum();
             samples.wire.add(spell.bytes as f64, plaintext as f64);
-            for (ratio, packets) in samples.packets.iter_mut().zip(spell.packets.into_iter().flatten()) {
-                ratio.add(packets as f64, 1.0);
+            for (way, packets) in spell.packets.into_iter().flatten().enumerate() {
+                samples.packets[way].add(packets as f64, 1.0);
+                samples.packets_squared[way].add((packets as f64).powi(2), 1.0);
             }
             if let (0, Some((since, bytes))) = (plaintext, spell.settled) {
                 samples.idle.add(spell.bytes.saturating_sub(bytes) as f64, (spell.end - since) / 3600.0);
@@ -458,7 +463,12 @@ fn transfer_seconds(work: &[(u64, f64)], kbit: f64) -> f64 {
 }
 
 fn summarize(history: &History, samples: Samples) -> ClassFigures {
+    let deviations = [0, 1].map(|way| {
+        let means = samples.packets[way].value().zip(samples.packets_squared[way].value());
+        means.map_or(0.0, |(mean, square)| (square - mean * mean).max(0.0).sqrt())
+    });
     let mut figures = ClassFigures {
+        packets_scatter: (samples.packets[0].1, deviations),
         send_wait_by_period: samples.by_period.into_iter().map(Spread::of).collect(),
         attempts_per_acknowledged: samples.attempts.value(),
         wire_bytes_per_byte: samples.wire.value(),

@@ -13,6 +13,7 @@ const LATENESS_P99_SECONDS_MAX: f64 = 0.5;
 /// A wake-up takes a client some twenty steps, so from here on the lab adds half a second to it.
 const TURN_WAIT_SECONDS_MAX: f64 = 0.025;
 const UNLIKE_SHARE: f64 = 0.1;
+const UNLIKE_STANDARD_ERRORS: f64 = 3.0;
 const LISTED_MAX: usize = 20;
 
 /// What a history shows.
@@ -94,14 +95,18 @@ fn difference(figures: &Figures, thin: &str, whole: &str) -> Option<String> {
     let pair = [figures.classes.get(thin)?, figures.classes.get(whole)?];
     let [waits, sample] = pair.map(|class| class.waits.get("catch_up"));
     let share_max = UNLIKE_SHARE + sample.map_or(0.0, |sample| (sample.count as f64).sqrt().recip());
+    // A few photos or busy senders move the mean of a small sample far.
+    let [(_, deviations), (spells, _)] = pair.map(|class| class.packets_scatter);
+    let [chance_up, chance_down] = deviations.map(|it| UNLIKE_STANDARD_ERRORS * it / spells.sqrt());
     let compared = [
-        ("packets up", pair.map(|class| class.packets_up_per_spell)),
-        ("packets down", pair.map(|class| class.packets_down_per_spell)),
-        ("the median catch-up", [waits, sample].map(|waits| Some(waits?.p50))),
+        ("packets up", pair.map(|class| class.packets_up_per_spell), chance_up),
+        ("packets down", pair.map(|class| class.packets_down_per_spell), chance_down),
+        ("the median catch-up", [waits, sample].map(|waits| Some(waits?.p50)), 0.0),
     ];
-    compared.into_iter().find_map(|(name, [thin, whole])| {
+    compared.into_iter().find_map(|(name, [thin, whole], chance)| {
         let (thin, whole) = thin.zip(whole)?;
-        ((thin - whole).abs() > share_max * whole).then(|| format!("{name}: {thin:.1} against {whole:.1}"))
+        let is_unlike = (thin - whole).abs() > chance.max(share_max * whole);
+        is_unlike.then(|| format!("{name}: {thin:.1} against {whole:.1}"))
     })
 }
 
@@ -208,7 +213,12 @@ impl fmt::Display for Report {
         self.write_waits(f)?;
         self.write_totals(f)?;
         write_list(f, "skipped", &self.skips)?;
-        write_list(f, "note", &self.notes)?;
+        // Each machine may make the same remark, which must not crowd out the others.
+        let mut kinds = BTreeMap::<_, Vec<_>>::new();
+        for note in &self.notes {
+            kinds.entry(note.replace(|it: char| it.is_ascii_digit(), "")).or_default().push(note.clone());
+        }
+        kinds.values().try_for_each(|notes| write_list(f, "note", notes))?;
         for (promise, Verdict { checked, violations, examples }) in &self.promises {
             writeln!(f, "{:<9} {checked} checks, {violations} violations", format!("{promise:?}:"))?;
             write_list(f, "  violation", examples)?;

@@ -376,6 +376,49 @@ fn only_faults_beyond_two_deaths_excuse_a_followers_wait() {
 }
 
 #[test]
+fn followers_are_judged_after_deaths_that_are_never_undone() {
+    let fault = |action: &str, nodes: &[&str], start: f64, end: Option<f64>| json!({"op": "fault", "action": action, "nodes": nodes, "start": start, "end": end});
+    let fire = fault("destroy", &["n5", "n6", "n7"], 21.0, None);
+    // The takeover ends at 26 s, and the text is due 7.3 s later.
+    assert!(report(with_push(22.0, 32.0, std::slice::from_ref(&fire))).passed);
+    assert_breaks(Promise::Ordered, with_push(22.0, 33.0, std::slice::from_ref(&fire)));
+    assert_breaks(Promise::Ordered, with_push(60.0, 67.0, std::slice::from_ref(&fire)));
+    // Nor do the dead count against a later restart, and two of them excuse nothing.
+    let restart = fault("restart", &["n8"], 59.0, Some(80.0));
+    assert_breaks(Promise::Ordered, with_push(60.0, 67.0, &[fire, restart]));
+    assert_breaks(Promise::Ordered, with_push(22.0, 29.0, &[fault("destroy", &["n5", "n6"], 21.0, None)]));
+}
+
+#[test]
+fn thin_workers_are_unlike_only_by_more_than_chance() {
+    let unlike = |whole_count: usize| {
+        let worker = |class: &str, number: usize, packets: u64| {
+            let (client, thin_of) = (format!("{class}{number}"), (class == "thin").then_some("whole"));
+            [
+                json!({"op": "worker", "client": client, "class": class, "mailbox": client, "address": "127.1.0.1",
+                       "rtt": 0.25, "up_kbit": 8, "down_kbit": 8, "thin_of": thin_of}),
+                json!({"op": "online", "client": client, "start": 0.0, "end": 1.0, "up_bytes": 0, "down_bytes": 0,
+                       "packets": [10, packets]}),
+            ]
+        };
+        // One in ten has had a photo, and no whole worker has.
+        let thin = (0..100).flat_map(|number| worker("thin", number, if number < 10 { 300 } else { 100 }));
+        let whole = (0..whole_count).flat_map(|number| worker("whole", number, 100));
+        report(sound_with(thin.chain(whole))).unlike
+    };
+    assert!(unlike(5).is_empty());
+    assert_eq!(unlike(100)["thin"], "packets down: 120.0 against 100.0");
+}
+
+#[test]
+fn many_notes_of_one_kind_hide_no_other() {
+    let texts =
+        (0..50).map(|machine| format!("machine {machine} was busy")).chain(["the stock was read".into()]);
+    let printed = report(sound_with(texts.map(|text| json!({"op": "note", "text": text})))).to_string();
+    assert!(printed.contains("note: and 30 more\nnote: the stock was read"), "{printed}");
+}
+
+#[test]
 fn packets_are_counted_for_each_spell() {
     let spell = |start: f64, packets| json!({"op": "online", "client": "b", "start": start, "end": start + 1.0, "up_bytes": 0, "down_bytes": 0, "packets": packets});
     let reader = &report(sound_with([spell(0.0, [10, 40]), spell(0.2, [20, 50])])).figures.classes["b"];

@@ -59,6 +59,8 @@ enum Command {
     Capacity(capacity::Arguments),
     /// Wake a crowd of readers through one guard of the shipped binary, and measure each role's CPU for a reader
     Storm(capacity::storm::Arguments),
+    /// Have a crowd read one mailbox from one member, and print what each read costs it
+    Crowd(capacity::crowd::Arguments),
     /// Starve one tier of the shipped binary, offer it more than it can take, and see who is told to wait
     Surge(capacity::surge::Arguments),
     /// Measure one swarm and a NATS JetStream cluster in turn, on the same cores
@@ -99,6 +101,7 @@ fn main() -> ExitCode {
         Command::Run(arguments) => block_on(run::main(arguments)),
         Command::Capacity(arguments) => block_on(capacity::main(arguments)),
         Command::Storm(arguments) => block_on(capacity::storm::main(arguments)),
+        Command::Crowd(arguments) => block_on(capacity::crowd::main(arguments)),
         Command::Surge(arguments) => block_on(capacity::surge::main(arguments)),
         Command::VersusNats(arguments) => block_on(capacity::versus_nats(arguments)),
         Command::Cost(command) => block_on(cost::main(command)),

@@ -172,7 +172,7 @@ fn thin_and_whole_staff_fetch_the_changes_to_their_book_and_their_groups() {
         "name = 'a'\nduration = '4s'\nfleet = {{ nodes = 10 }}
         workers = [{{ name = 'thin', {class}, thin_of = 'whole' }}, {{ name = 'whole', {class} }}]
         groups = [
-            {{ role = 'all-staff', members = 40, others = 400, backlog = 2, posts_per_second = 1, left = 300 }},
+            {{ role = 'all-staff', members = 40, others = 8000, backlog = 2, posts_per_second = 1, left = 300, joined = 500 }},
             {{ role = 'team', count = 4, members = 40, backlog = 1, posts_per_second = 0.5, joined = 1 }},
         ]"
     );
@@ -215,6 +215,8 @@ fn mimes_fetch_what_whole_staff_do_and_their_clients_still_send() {
         .map(|op| HashSet::<_>::from_iter(of(op).filter(is_owed).map(|line| names(line, ["client", "id"]))));
     assert_eq!(delivered.len(), 20 * (2 + 60 + 4));
     assert_eq!(arrived, delivered);
+    // A client that read as well would double its mime's load.
+    assert!(of("fetch").all(|line| line["final"] == true || !mimes.contains(&&line["client"])));
     assert!(report(&run)["classes"]["mimes"]["waits"]["send_wait"]["count"].as_u64() > Some(0));
 }
 

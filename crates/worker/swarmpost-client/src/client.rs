@@ -47,8 +47,12 @@ impl Client {
 
     /// Starts a client that keeps nothing on disk. It must be called inside a tokio runtime.
     pub fn in_memory(identity: Identity, invite: &Invite, options: Options) -> Result<Self> {
-        let (store, callers) =
-            (Store::in_memory(identity.clone(), invite, &mut system_random())?, callers(&options));
+        Self::on_store(Store::in_memory(identity.clone(), invite, &mut system_random())?, identity, options)
+    }
+
+    /// The same on a store of `identity` that is in no home, and has been filled beforehand.
+    pub fn on_store(store: Store, identity: Identity, options: Options) -> Result<Self> {
+        let callers = callers(&options);
         Ok(Self::around(Host::in_memory(store, options, callers)?, identity, None))
     }
 

@@ -89,6 +89,8 @@ pub(crate) struct Need<'a> {
     /// When the other duty's link was dialled, if it works.
     pub other_dialled_at: Option<Moment>,
     pub twice: bool,
+    /// Whether a second guard is dialled too, before any knock has shown which of them is there.
+    pub may_hedge: bool,
     /// Whether a relay that can give only the map is worth a dial.
     pub is_map_wanted: bool,
 }
@@ -292,7 +294,8 @@ impl Dialler {
         (self.last_at, self.is_hurried, self.search.is_decided) = (cx.now, false, false);
         self.unfinished_dials += 1;
         if self.dials.len() >= DIALS_AT_ONCE {
-            cx.close(self.dials.remove(0));
+            // The oldest stays, since on a very long link no dial would otherwise last until its answer.
+            cx.close(self.dials.remove(1));
         }
         self.dials.push(Link::new(link, key, cx.now));
         let mut hello = hello.clone();
@@ -353,7 +356,9 @@ impl Dialler {
                 Some(guard) => guard.clone(),
                 None => self.next_stranger(cx, need)?.clone(),
             };
-        if blind_dials == 0 && self.dials.is_empty() && !is_link_down {
+        let is_another = !is_suspect(&target) && self.dials.iter().all(|dial| dial.key != key_of(&target));
+        let is_hedge = need.may_hedge && blind_dials == 1 && is_another;
+        if (blind_dials == 0 && self.dials.is_empty() || is_hedge) && !is_link_down {
             let at = self.turn_at(need, key_of(&target));
             return Some((target, at, claim));
         }

@@ -19,6 +19,8 @@ const PAUSE_PACKETS: u32 = 4;
 const PACKET_BYTES: f64 = 1400.0;
 /// What one takes at 50 kbit/s.
 const NARROW_PACKET_TIME: Duration = Duration::from_millis(220);
+/// The same at 150 kbit/s.
+const WIDE_PACKET_TIME: Duration = Duration::from_millis(73);
 /// Bytes a second that a TCP batch is allowed, since no probe can pass it: those of a 16 kbit/s link.
 const TCP_RATE_MIN: f64 = 2000.0;
 
@@ -344,6 +346,11 @@ impl Link {
     /// Whether a handshake takes long enough on the way up to hold back all else.
     pub(crate) fn is_way_up_narrow(&self) -> bool {
         self.packet_up_time > NARROW_PACKET_TIME
+    }
+
+    /// Whether a handshake's time is so much its round trip that a second beside it adds little.
+    pub(crate) fn is_long_and_wide(&self) -> bool {
+        self.least_rtt >= timing::COPIES_FROM && self.packet_up_time < WIDE_PACKET_TIME
     }
 
     /// How long the first of so many bytes may take to show, beyond a round trip.

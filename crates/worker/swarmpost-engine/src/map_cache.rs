@@ -27,6 +27,15 @@ const LAG_SIGHTING_GAP: Duration = Duration::from_secs(120);
 pub struct MapMemo(Arc<Mutex<VecDeque<(blake3::Hash, WorkerMap)>>>);
 
 impl MapMemo {
+    /// What `update` makes of a `map` that is trusted by `invite`.
+    pub fn updated(&self, invite: &Invite, map: &WorkerMap, update: &[u8]) -> Result<WorkerMap, UpdateError> {
+        let before = codec::encode(&(&invite.signers, map.version()));
+        self.remembered(blake3::Hasher::new().update(&before).update(update).finalize(), || {
+            let mut next = map.clone();
+            next.apply(update).map(|_| next)
+        })
+    }
+
     fn remembered<E>(
         &self,
         name: blake3::Hash,
@@ -130,14 +139,7 @@ impl MapCache {
             self.passing_on = Some(Some(Bytes::copy_from_slice(update)));
         }
         let before = self.verified.version();
-        let name = blake3::Hasher::new()
-            .update(&codec::encode(&(&self.invite.signers, before)))
-            .update(update)
-            .finalize();
-        let next = self.memo.remembered(name, || {
-            let mut next = self.verified.clone();
-            next.apply(update).map(|_| next)
-        });
+        let next = self.memo.updated(&self.invite, &self.verified, update);
         self.wants_whole =
             next.as_ref().is_err_and(|error| self.wants_whole || *error == UpdateError::Unsigned);
         self.verified = next?;

@@ -319,7 +319,9 @@ impl Requests {
                 flight.is_held = flight.request.is_read && announced > UNHELD_WAIT_MAX;
                 // Silence is no pause in a download if the guard has just said that it has no answer.
                 flight.is_in_line &= !flight.is_held && !had_word;
-                if matches!(flight.stage, Stage::Unsent | Stage::Asked) {
+                // A claim is late as soon as its receipt is, and may yet be the one that gets the frames.
+                let is_late_claim = flight.request.is_claim && flight.stage == Stage::Late;
+                if matches!(flight.stage, Stage::Unsent | Stage::Asked) || is_late_claim {
                     // The guard's timer has seen far more requests than this worker's. Only a first try trusts it to be shorter.
                     let least =
                         if was_awaited { flight.least_wait(link, ANSWER_WAIT_MIN) } else { flight.own_wait };
@@ -587,9 +589,9 @@ impl Flight {
             () if is_first => queued,
             () => 2 * queued,
         };
-        // Another's receipt may wait behind all that is ahead of its answer.
-        let is_receipt_due =
-            self.awaits_receipt && self.delivered && link.spoke && (is_first || queued.is_zero());
+        let lacks_receipt = self.awaits_receipt && self.delivered && link.spoke;
+        // Another's answer may be coming behind a receipt that was lost, and asking again would throw that away.
+        let is_receipt_due = lacks_receipt && (is_first || queued.is_zero());
         let excused = clock.max(self.excuse.until);
         match self.stage {
             Stage::Unsent | Stage::Resting => None,
@@ -611,11 +613,11 @@ impl Flight {
             }
             // Receipts leave together, so this one's is seldom lost alone. The try stays open in case it was.
             Stage::Asked if is_receipt_due && is_read && is_first && is_skipped => Some(clock + SLACK),
+            // Another claim costs a few bytes, and this one stays open.
+            Stage::Asked if self.request.is_claim && lacks_receipt => Some(clock + PROBE_GAP),
             Stage::Asked if is_receipt_due => Some(clock + self.least_wait(link, PROBE_GAP) + queued),
             Stage::Asked if !is_read => Some(clock + wait + queued),
-            Stage::Asked if self.awaits_receipt && self.delivered && link.spoke => {
-                Some(clock + self.least_wait(link, PROBE_GAP) + 2 * queued)
-            }
+            Stage::Asked if lacks_receipt => Some(clock + self.least_wait(link, PROBE_GAP) + 2 * queued),
             Stage::Asked
                 if is_first && !self.request.is_claim && link.has_statistics() && !self.awaits_receipt =>
             {

@@ -357,14 +357,16 @@ impl GuardSlot {
             can_rest: setting.can_rest,
             other_dialled_at: setting.other_dialled_at,
             twice,
+            may_hedge: is_dashing && silent.is_some_and(Link::is_long_and_wide),
         };
         let mut timers = vec![cx.next_release(), dash_at, self.parked.keep_alive(cx)];
 
         let mut has_successor = false;
         if let Some(standby) = &self.standby {
             let is_guard = cx.is_guard(self.duty, standby.key);
-            let can_serve = !standby.leaving
-                && (is_guard && !is_choosy || standby.is_welcome && cx.has_duty(self.duty, standby.key));
+            // The map is no older than a link that has only just fallen silent, so its word will do for a stranger's.
+            let is_vouched_for = (standby.is_welcome || is_silent) && cx.has_duty(self.duty, standby.key);
+            let can_serve = !standby.leaving && (is_guard && !is_choosy || is_vouched_for);
             let busy_until = self.dialler.busy_until(&inquiry, rtt);
             has_successor = can_serve && (is_guard || self.dialler.are_guards_ruled_out(cx, &need));
             if has_successor && verdict == Verdict::GuardDead && (is_guard || busy_until <= now) {

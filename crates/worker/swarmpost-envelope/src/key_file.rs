@@ -4,9 +4,9 @@ use argon2::{Algorithm, Argon2, Params, Version};
 use rand::{CryptoRng, RngExt};
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{PublicKey, codec, crypto::Cipher};
-use unicode_normalization::UnicodeNormalization;
 use zeroize::Zeroizing;
 
+use crate::unicode::Form;
 use crate::{Account, Address, Identity};
 
 /// Its seed is the phrase's and the key's alike.
@@ -79,7 +79,7 @@ fn decode(version: u8, bytes: &[u8]) -> Result<KeyFile, KeyFileError> {
 /// Keyboards give one text in several Unicode forms. A file is written under the first of these, but version 0.1.0
 /// wrote it under the form that was typed.
 fn spellings(typed: &str) -> Vec<Zeroizing<String>> {
-    let forms = [typed.nfkc().collect(), typed.to_owned(), typed.nfc().collect(), typed.nfd().collect()];
+    let forms = [Form::Nfkc.of(typed), typed.to_owned(), Form::Nfc.of(typed), Form::Nfd.of(typed)];
     let mut distinct = Vec::new();
     for form in forms.map(Zeroizing::new) {
         if !distinct.contains(&form) {

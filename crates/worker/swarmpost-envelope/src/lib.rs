@@ -18,6 +18,7 @@ mod packed;
 mod parts;
 mod run;
 mod sketch;
+pub mod unicode;
 
 pub use account::{Account, PhraseError};
 pub use address::{Address, AddressError, WrittenAddress};

@@ -2,7 +2,7 @@
 
 use swarmpost_base::{MailboxId, MessageId, PublicKey, ShardId, SigningKey, WallTime};
 use swarmpost_envelope::{Address, DeviceKeys, MailboxKeys, Opened, Tally, Timer};
-use swarmpost_store::{Keys, Mailbox, Record};
+use swarmpost_store::{Keys, Listed, Mailbox, Record};
 use swarmpost_wire::custody::Stub;
 use swarmpost_wire::mail::{Item, Op};
 use swarmpost_wire::record::{Known, RecordId};
@@ -107,8 +107,12 @@ impl Gate for Tx<'_> {
         self.is_signing_out()
     }
 
-    fn prepare_resend(&self, record: &Record) -> Result<bool> {
-        Ok(!self.has_lost_its_revision(record)? && self.safety_calls().prepare_resend(record)?)
+    fn prepare_resend(&self, Listed { conversation, record, .. }: &Listed) -> Result<bool> {
+        Ok(self.prepare_revised(conversation, record)? && self.safety_calls().prepare_resend(record)?)
+    }
+
+    fn is_needless(&self, Listed { conversation, record, .. }: &Listed) -> Result<bool> {
+        self.is_void(conversation, record)
     }
 
     fn timer_of(&self, row: Row, record: &Record) -> Result<Option<Timer>> {

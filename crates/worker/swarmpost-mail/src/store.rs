@@ -193,21 +193,30 @@ impl Store {
         wall: WallTime,
         work: impl FnOnce(&Tx) -> Result<T, E>,
     ) -> Result<(T, Changes), E> {
-        let tx = self.lend(wall, self.database.write().map_err(Error::from)?);
-        if let Some(Err(deposed)) = self.disk.as_ref().map(|disk| disk.check_owner()) {
-            return Err(self.check_in_place().err().unwrap_or(deposed).into());
-        }
+        let tx = self.begin(wall)?;
         let (before, begins_log) = (self.own_version(), self.has_spent_log());
         let value = work(&tx)?;
-        if begins_log && self.own_version() != before {
-            tx.db.count_log().map_err(Error::from)?;
+        Ok((value, self.commit(tx, self.own_version() != before, begins_log)?))
+    }
+
+    fn begin(&self, wall: WallTime) -> Result<Tx<'_>> {
+        let tx = self.lend(wall, self.database.write()?);
+        if let Some(Err(deposed)) = self.disk.as_ref().map(|disk| disk.check_owner()) {
+            return Err(self.check_in_place().err().unwrap_or(deposed));
+        }
+        Ok(tx)
+    }
+
+    fn commit(&self, tx: Tx, has_written: bool, begins_log: bool) -> Result<Changes> {
+        if begins_log && has_written {
+            tx.db.count_log()?;
         }
         if tx.changes.borrow().deleted {
-            tx.db.erase_after_commit().map_err(Error::from)?;
+            tx.db.erase_after_commit()?;
         }
-        let has_gaps = self.own_version() != before && tx.db.leave_large_gaps().map_err(Error::from)?;
+        let has_gaps = has_written && tx.db.leave_large_gaps()?;
         self.check_in_place()?;
-        tx.db.commit().map_err(Error::from)?;
+        tx.db.commit()?;
         self.check_in_place()?;
         let changes = tx.changes.into_inner();
         if has_gaps
@@ -220,7 +229,7 @@ impl Store {
             self.move_log();
         }
         self.finish_erasing();
-        Ok((value, changes))
+        Ok(changes)
     }
 
     /// Checks every row, and that the file's header still allows writing.

@@ -1,37 +1,38 @@
 //! The **book**: a record in which the registrar lists the staff, and which the members of the all-staff list can open.
 //!
-//! A reader fetches only the slots that have changed. Each is sealed with the key of its **epoch**, and that key is the hash of
+//! A reader fetches only the slots that have changed, or makes them from the [`log`]. Each is sealed with the key of its **epoch**, and that key is the hash of
 //! the next. So the latest opens the whole book, and somebody who has left the list opens nothing that is written later.
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{MailboxId, SigningKey, codec};
 use swarmpost_envelope::DeviceKeys;
 use swarmpost_group::{Draft, Secret};
-use swarmpost_wire::held::Held;
+use swarmpost_wire::held::{Held, Slots};
 use swarmpost_wire::keeping::Age;
 use swarmpost_wire::lock::Organisation;
 use swarmpost_wire::record::{
     IS_BOOK, PUT_BYTES_MAX, SHELVES, SLOT_OVERHEAD_BYTES, SUCCESSIONS, Shelves, Slot,
 };
 
-use crate::{Entry, revoked};
+use crate::slot::{Contents, Place, Row};
+use crate::{Entry, log, revoked};
 
 /// The first has no [`Teams`], and lists the revoked by hashes.
 const VERSION: u8 = 2;
 /// After so many changes of the list's key, the book's stays the same.
 const LAST_EPOCH: u32 = 1 << 18;
-const FIRST_SHELF: u8 = SUCCESSIONS + 1;
+pub(crate) const FIRST_SHELF: u8 = SUCCESSIONS + 1;
 /// A keyed hash of each ID picks one of 64 shelves, and one of its slots.
-const SLOTS_ON_SHELF: u16 = 1024;
-/// A slot is padded to a multiple of this, so that its size says little of a name's length.
-const PADDING_BYTES: usize = 64;
+pub(crate) const SLOTS_ON_SHELF: u16 = 1024;
 /// With the record's own slots, so much fits one piece of an upload.
 const WRITTEN_BYTES_MAX: usize = PUT_BYTES_MAX - 12 * 1024;
-
-/// In each slot. The oldest go first.
-const FORMER_NAMES_BYTES_MAX: usize = 1024;
+/// With one more slot's changes, a note of so much still fits its own slot.
+const NOTE_BYTES_MAX: usize = 6 * 1024;
+/// So many rows at once are an import, which notes would slow down and soon outgrow the log.
+pub const BULK_ROWS: usize = 256;
 
 /// Says that one person is on one team's list. Only the team's members know its mailbox, so only they can tell which.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -64,7 +65,7 @@ pub struct Rows {
 pub struct BookKey {
     /// Counts from 1.
     pub epoch: u32,
-    key: Secret,
+    pub(crate) key: Secret,
 }
 
 impl BookKey {
@@ -79,35 +80,51 @@ impl BookKey {
         let slots =
             held.slots().since(number, Shelves(Shelves::ALL.0 & !Shelves::OWN.with(revoked::SHELF).0));
         let mut all = Rows::default();
-        for (_, rows) in self.open(slots) {
-            all.entries.extend(rows.entries);
-            all.former_names.extend(rows.former_names);
-            all.teams.extend(rows.teams);
+        for (_, Contents { rows, former_names }) in self.open(slots.filter(|slot| !log::has(slot))) {
+            all.former_names.extend(former_names);
+            for (id, Row { entry, marks }) in rows {
+                if let Some(marks) = marks {
+                    all.teams.insert(id, (entry.details.version, marks));
+                }
+                all.entries.push(entry);
+            }
         }
         all
     }
 
-    fn open(&self, slots: impl Iterator<Item = Slot>) -> Vec<((u8, u32), Rows)> {
+    /// Those of the `places` that are written.
+    pub(crate) fn open_at(
+        &self,
+        slots: &Slots,
+        places: impl Iterator<Item = Place>,
+    ) -> BTreeMap<Place, Contents> {
+        let stored =
+            |(shelf, index)| Some(Slot { shelf, index, written: 0, data: slots.get(shelf, index)?.clone() });
+        let mut open = BTreeMap::new();
+        open.extend(self.open(places.filter_map(stored)));
+        open
+    }
+
+    fn open(&self, slots: impl Iterator<Item = Slot>) -> impl Iterator<Item = (Place, Contents)> {
+        self.with_keys(slots).into_iter().filter_map(|(key, Slot { shelf, index, .. }, sealed)| {
+            Some(((shelf, index), Contents::open(&key, (shelf, index), &sealed)?))
+        })
+    }
+
+    /// Each slot that is of this epoch or an earlier one, with that one's key and what it has sealed.
+    pub(crate) fn with_keys(&self, slots: impl Iterator<Item = Slot>) -> Vec<(Self, Slot, Bytes)> {
         let split = |slot: Slot| {
             let (epoch, sealed) = codec::decode_prefix::<u32>(&slot.data).ok()?;
-            Some((epoch, (slot.shelf, slot.index), sealed.to_vec()))
+            Some((epoch, slot.data.slice_ref(sealed), slot))
         };
         let mut slots = Vec::from_iter(slots.filter_map(split).filter(|(epoch, ..)| *epoch <= self.epoch));
         slots.sort_unstable_by_key(|(epoch, ..)| std::cmp::Reverse(*epoch));
         let mut key = self.clone();
-        let open = |(epoch, place, sealed): (u32, (u8, u32), Vec<u8>)| {
+        let with_key = |(epoch, sealed, slot)| {
             key = key.back_to(epoch);
-            let (entries, rest): (Vec<Entry>, Vec<u8>) = key.key.open(&place, &sealed)?;
-            let (former_names, rest) = codec::decode_prefix(&rest).unwrap_or_default();
-            let (marks, _padding): (Vec<Vec<_>>, _) = codec::decode_prefix(rest).unwrap_or_default();
-            let teams = entries
-                .iter()
-                .zip(marks)
-                .map(|(it, marks)| (it.id.clone(), (it.details.version, marks)))
-                .collect();
-            Some((place, Rows { entries, former_names, teams }))
+            (key.clone(), slot, sealed)
         };
-        slots.into_iter().filter_map(open).collect()
+        slots.into_iter().map(with_key).collect()
     }
 
     fn back_to(&self, epoch: u32) -> Self {
@@ -173,50 +190,33 @@ impl Registry {
             let epoch = used.max(body(held).map_or(0, |(epoch, _)| epoch)).saturating_add(1);
             self.last.back_to(epoch.min(LAST_EPOCH))
         });
-        let mut slots = BTreeMap::<_, BTreeMap<_, _>>::new();
-        for entry in entries {
-            slots.entry(self.place(&entry.id)).or_default().insert(entry.id.clone(), entry.clone());
-        }
-        let stored = slots.keys().filter_map(|&(shelf, index)| {
-            Some(Slot { shelf, index, written: 0, data: held.slots().get(shelf, index)?.clone() })
-        });
-        let (mut former, mut old_teams) = (BTreeMap::new(), Teams::new());
-        for (place, Rows { entries, former_names: mut names, teams }) in key.open(stored) {
-            old_teams.extend(teams);
-            for old in entries {
-                let slot = slots.entry(place).or_default().entry(old.id.clone());
-                let new = slot.and_modify(|new| *new = new.merged(&old)).or_insert_with(|| old.clone());
-                if new.details.name != old.details.name && old.addresses().next().is_some() {
-                    names.push((old.id, old.details.name));
-                }
-            }
-            while codec::encoded_len(&names) > FORMER_NAMES_BYTES_MAX {
-                names.remove(0);
-            }
-            former.insert(place, names);
-        }
+        let mut slots = BTreeMap::<_, Vec<_>>::new();
+        entries.iter().for_each(|entry| slots.entry(self.place(&entry.id)).or_default().push(entry));
+        let mut open = key.open_at(held.slots(), slots.keys().copied());
         let (mut draft, mut listed, mut bytes) = (Draft::after(held), revoked::Changes::default(), 0);
+        let (mut changes, mut note_bytes, is_noted) = (Vec::new(), 0, entries.len() < BULK_ROWS);
         for (place, entries) in slots {
-            if bytes > WRITTEN_BYTES_MAX {
+            if bytes + note_bytes > WRITTEN_BYTES_MAX || note_bytes > NOTE_BYTES_MAX {
                 break;
             }
-            let entries = Vec::from_iter(entries.into_values());
-            let listed_bytes: usize = entries.iter().map(|entry| listed.follow(held, entry)).sum();
-            let marks = Vec::from_iter(entries.iter().map(|entry| {
-                let mut known = [teams, &old_teams].into_iter().filter_map(|all| all.get(&entry.id));
-                known
-                    .find(|(version, _)| *version == entry.details.version)
-                    .map_or(&[][..], |(_, marks)| marks)
-            }));
-            let mut rest = codec::encode(&(former.remove(&place).unwrap_or_default(), marks));
-            let entry_bytes = codec::encoded_len(&entries);
-            while !(entry_bytes + codec::encoded_len(&rest)).is_multiple_of(PADDING_BYTES) {
-                rest.push(0);
+            let mut contents = open.remove(&place).unwrap_or_default();
+            for entry in entries {
+                let change = contents.change_for(place, entry, teams);
+                contents.apply(&change);
+                if is_noted {
+                    note_bytes += codec::encoded_len(&change);
+                    changes.push(change);
+                }
             }
-            let data = [codec::encode(&key.epoch), key.key.seal(&place, &(entries, rest))].concat();
+            let listed_bytes: usize =
+                contents.entries().map(|entry| listed.follow(held.slots(), entry)).sum();
+            let data = contents.seal(&key, place);
             bytes += data.len() + SLOT_OVERHEAD_BYTES + listed_bytes;
             draft.put(place.0, place.1, data);
         }
+        let first_link =
+            blake3::derive_key("swarmpost 8 first book link", &codec::encode(&(self.places, held.id())));
+        log::write(&mut draft, held, &key, &changes, *first_link.first_chunk().expect("a hash has 32 bytes"));
         listed.slots().for_each(|(index, data)| draft.put(revoked::SHELF, index, data));
         draft.extras.push((IS_BOOK, whole_in.as_ref().map(codec::encode).unwrap_or_default().into()));
         // Nobody posts here. But a swarm says when a mirror has a new posting key, and a revocation must wait for that.

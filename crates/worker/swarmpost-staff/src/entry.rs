@@ -76,6 +76,19 @@ impl Entry {
         self.holder.is_none() && self.generation == 0 && self.ruling == Ruling::default()
     }
 
+    /// Only the fields that differ from `old`, if merging those into that gives this.
+    pub(crate) fn beyond(&self, old: &Self) -> Option<Self> {
+        let news = Self {
+            id: self.id.clone(),
+            details: if self.details == old.details { Details::default() } else { self.details.clone() },
+            ruling: if self.ruling == old.ruling { Ruling::default() } else { self.ruling },
+            generation: self.generation,
+            holder: self.holder.clone().filter(|_| self.holder != old.holder),
+            former: BTreeSet::new(),
+        };
+        (news.merged(old) == *self).then_some(news)
+    }
+
     /// What it says together with `other`, which has the same ID.
     pub fn merged(&self, other: &Self) -> Self {
         let generation = self.generation.max(other.generation);

@@ -7,11 +7,13 @@ mod book;
 mod code;
 mod entry;
 pub mod export;
+pub mod log;
 mod moves;
 pub mod revoked;
 pub mod sheet;
+mod slot;
 
-pub use book::{BookKey, Registry, Rows, TeamMark, Teams};
+pub use book::{BULK_ROWS, BookKey, Registry, Rows, TeamMark, Teams};
 pub use code::Code;
 pub use entry::{Details, Entry, Holder};
 pub use moves::Moves;

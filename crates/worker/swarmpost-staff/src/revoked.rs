@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::de::DeserializeOwned;
 use swarmpost_base::codec;
 use swarmpost_envelope::Address;
-use swarmpost_wire::held::Held;
+use swarmpost_wire::held::{Held, Slots};
 use swarmpost_wire::record::{SHELVES, SLOT_OVERHEAD_BYTES};
 
 use crate::Entry;
@@ -20,7 +20,7 @@ type Hash = [u8; 8];
 
 /// Whether `book` says that `address` is revoked.
 pub fn names(book: &Held, address: &Address) -> bool {
-    listing(book, address) != [false; 2]
+    listing(book.slots(), address) != [false; 2]
 }
 
 /// The addresses that it lists. A large group's roll can be tested only for those, and not for a hash.
@@ -31,7 +31,7 @@ pub fn all(book: &Held) -> impl Iterator<Item = Address> {
 
 /// Whether it says of each of an entry's addresses what the entry does.
 pub fn agree(book: &Held, entry: &Entry) -> bool {
-    entry.addresses().all(|address| listing(book, &address) == wanted(entry, &address))
+    entry.addresses().all(|address| listing(book.slots(), &address) == wanted(entry, &address))
 }
 
 /// The slots that the next record writes.
@@ -43,7 +43,7 @@ pub(crate) struct Changes {
 
 impl Changes {
     /// Has `book` agree with `entry`. Returns the most bytes that this adds to the upload.
-    pub(crate) fn follow(&mut self, book: &Held, entry: &Entry) -> usize {
+    pub(crate) fn follow(&mut self, book: &Slots, entry: &Entry) -> usize {
         let mut bytes = 0;
         for address in entry.addresses() {
             let ((index, hash), [has_hash, is_listed]) = (place(&address), listing(book, &address));
@@ -73,7 +73,7 @@ impl Changes {
 }
 
 /// Whether the book has the hash of an address, and whether it has the address.
-fn listing(book: &Held, address: &Address) -> [bool; 2] {
+fn listing(book: &Slots, address: &Address) -> [bool; 2] {
     let (index, hash) = place(address);
     [slot::<Hash>(book, index).contains(&hash), slot::<Address>(book, SLOTS + index).contains(address)]
 }
@@ -82,8 +82,8 @@ fn wanted(entry: &Entry, address: &Address) -> [bool; 2] {
     [false, entry.active() != Some(*address)]
 }
 
-fn slot<T: DeserializeOwned + Ord>(book: &Held, index: u32) -> BTreeSet<T> {
-    book.slots().get(SHELF, index).and_then(|data| codec::decode(data).ok()).unwrap_or_default()
+fn slot<T: DeserializeOwned + Ord>(book: &Slots, index: u32) -> BTreeSet<T> {
+    book.get(SHELF, index).and_then(|data| codec::decode(data).ok()).unwrap_or_default()
 }
 
 fn place(address: &Address) -> (u32, Hash) {

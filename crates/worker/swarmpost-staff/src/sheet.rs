@@ -5,7 +5,7 @@ use std::fmt;
 
 use csv::{ReaderBuilder, StringRecord};
 use serde::{Deserialize, Serialize};
-use unicode_normalization::UnicodeNormalization;
+use swarmpost_envelope::unicode::Form;
 
 use crate::{ALL_STAFF, STAFF_MAX, TEAMS_EACH_MAX, TEAMS_MAX};
 
@@ -70,7 +70,7 @@ impl Problems {
 
 /// What is the same for two spellings of one ID or team.
 pub fn fold(text: &str) -> String {
-    tidy(text).nfkc().collect::<String>().to_lowercase()
+    Form::Nfkc.of(&tidy(text)).to_lowercase()
 }
 
 /// Reads the rows under the headings `id`, `name`, `office` and `teams`, which may come in any order and among others.
@@ -321,7 +321,7 @@ fn is_blank(record: &StringRecord) -> bool {
 
 /// With single plain spaces, and without the marks that pasting adds.
 fn tidy(text: &str) -> String {
-    let visible: String = text.chars().filter(|&c| !is_stray(c)).nfc().collect();
+    let visible = Form::Nfc.of(&text.replace(is_stray, ""));
     visible.split_whitespace().collect::<Vec<_>>().join(" ")
 }
 

@@ -4,7 +4,7 @@ use proptest::prelude::*;
 use swarmpost_base::codec;
 use swarmpost_envelope::DeviceKeys;
 use swarmpost_group::Secret;
-use swarmpost_staff::{BookKey, Details, Entry, Holder, Moves, Registry};
+use swarmpost_staff::{BookKey, Details, Entry, Holder, Moves, Registry, log};
 use swarmpost_wire::held::Held;
 use swarmpost_wire::lock::Ruling;
 use swarmpost_wire::record::Shelves;
@@ -72,9 +72,13 @@ fn a_swarm_sees_no_name_and_a_reader_fetches_little_for_one_change() {
     let bytes = codec::encode(&held);
     assert!(!bytes.windows(5).any(|window| window == b"Amina" || window == b"E0000"));
     let next = write(&held, 1, 0, &[person(2000, "Zoe")]);
-    let change: usize = next.slots().since(held.id().number, Shelves::ALL).map(|slot| slot.bytes()).sum();
+    let change: usize = next.slots().since(held.id().number, log::SHELVES).map(|slot| slot.bytes()).sum();
     println!("2,000 people take {} bytes, and one more {change}", held.bytes());
     assert!(held.bytes() < 2000 * 170 && change < 400 && names(&registry().key(&next), &next).len() == 2001);
+    // A reader whom the log fails takes the changed slot instead.
+    let beside_log = Shelves(Shelves::ALL.0 & !log::SHELVES.0 | Shelves::OWN.0);
+    let slots: usize = next.slots().since(held.id().number, beside_log).map(|slot| slot.bytes()).sum();
+    assert!(slots < 400, "{slots}");
 }
 
 fn entries() -> impl Strategy<Value = Entry> {

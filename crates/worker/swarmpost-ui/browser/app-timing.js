@@ -1,4 +1,4 @@
-// Times the web app against its targets. Run it in a network namespace of its own: see docs/worker/web-app.md.
+// Times the web app against its targets. Run it in a network namespace of its own: see docs/reference/web-app.md.
 //
 //   open                       opening offline on 100,000 messages, or a copy of $LARGE_HOME, with the browser running a quarter of the time
 //   catch-up MARK [ROUNDS]     three days' mail on two links, beside `swarmpost ui`, as far as `overview` or `everything`

@@ -5,7 +5,7 @@ import { join } from "node:path";
 import { test } from "node:test";
 
 import { browser, file, newWorker, start, world } from "./setting.js";
-import { hands, run } from "./world.js";
+import { hands, measure, run } from "./world.js";
 
 const PHONE = { width: 360, height: 640 };
 const HEADINGS = "id,name,office,teams\n";
@@ -54,6 +54,9 @@ test("colleagues have their names in a group, even once revoked, and can be foun
   await page.locator("#back").click();
 
   await button("Staff").click();
+  // A list of fifty is many screens long.
+  const [done, list] = [await button("Done").boundingBox(), await page.locator("#staff-list").boundingBox()];
+  assert.ok(done && list && done.y < list.y);
   await page.locator("#staff-search").fill("احمد");
   await page.locator("#staff-list li", { hasText: "Bosco" }).waitFor({ state: "hidden" });
   await button("Write: أحمد").waitFor();
@@ -64,6 +67,31 @@ test("colleagues have their names in a group, even once revoked, and can be foun
   registrar.run("staff", "revoke", "E2", "--wait");
   await open("Water");
   await page.locator(".event", { hasText: "removed أحمد (revoked)" }).waitFor();
+});
+
+test("a revoked colleague's long name stays on the screen", async (context) => {
+  const [registrar, name] = [newWorker(), "Jean-Baptiste Nsengiyumva wa Kalonji Mukendi Tshibangu"];
+  const invites = `${registrar.home}-invites`;
+  registrar.run(
+    "staff",
+    "import",
+    file("long.csv", `${HEADINGS}E1,Zoé,Goma,\nE2,${name},Goma,\n`),
+    "--invites",
+    invites,
+  );
+  const [mine, theirs] = ["E1", "E2"].map((id) => {
+    const home = `${registrar.home}-${id}`;
+    run("--home", home, "init", "--invite", join(invites, id));
+    run("--home", home, "sync");
+    return home;
+  });
+  [registrar.home, mine, theirs].forEach((home) => run("--home", home, "sync"));
+  run("--home", theirs, "send", "Zoé", "Hello", "--wait");
+  registrar.run("staff", "revoke", "E2", "--wait");
+  run("--home", mine, "sync");
+  const { page } = await visit(context, mine);
+  const tag = page.locator("#conversations .tag", { hasText: name });
+  assert.ok((await measure(tag, (one) => one.getBoundingClientRect().right)) < PHONE.width);
 });
 
 test("a registrar with no network is told what waits, and a revocation is not shown as done", async (context) => {

@@ -190,6 +190,15 @@ test("a stranger's group cannot pass for a contact by a look-alike letter or a b
   for (const name of await page.locator("nav li:has(.tag) .name bdi").allTextContents()) assert.match(name, /-\d$/);
 });
 
+test("nor by a look-alike that has an accent", async (context) => {
+  const { me, page } = await start(context);
+  me.run("contact", "add", "Zo\u00eb", newWorker().address);
+  newWorker().run("group", "create", "Zo\u0451", me.address, "--wait");
+  const name = page.locator("nav li:has(.tag) .name bdi");
+  await name.waitFor();
+  assert.match(await name.innerText(), /-\d$/);
+});
+
 test("no field lets the browser keep what is typed in it", async (context) => {
   const { page } = await start(context);
   const fields = page.locator(":is(textarea, input):not([type=checkbox], [autocomplete=off])");

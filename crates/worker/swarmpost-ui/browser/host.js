@@ -49,16 +49,18 @@ export class Host {
   }
 
   /**
-   * Serves a version in which one file is another.
+   * Serves a version in which one file is another. A script is edited as it was written, and not as it was minified.
    * @param {string} name
    * @param {(text: string) => string} edit
    */
   publish(name, edit) {
     const old = readFileSync(join(this.folder, name), "utf8");
-    const [before, after] = [old, edit(old)].map((text) => createHash("sha256").update(text).digest("base64"));
-    assert.notEqual(before, after);
+    const source = name.endsWith(".js") ? readFileSync(join(import.meta.dirname, "../page", name), "utf8") : old;
+    const edited = edit(source);
+    assert.notEqual(edited, source);
+    const [before, after] = [old, edited].map((text) => createHash("sha256").update(text).digest("base64"));
     this.change = (path, data) => {
-      if (path !== "service-worker.js") return path === name ? edit(old) : data;
+      if (path !== "service-worker.js") return path === name ? edited : data;
       return String(data).replace(before, after).replace('"version": "', `$&${after}`);
     };
   }

@@ -6,7 +6,7 @@ import { test } from "node:test";
 import { po } from "gettext-parser";
 
 import { browser, newWorker, world } from "./setting.js";
-import { hands, noteErrors } from "./world.js";
+import { hands, measure, noteErrors } from "./world.js";
 
 /** What users write here has no Latin letter, so that any English on an Arabic page stands out. */
 const [NAME, GROUP, ORDER] = ["Оксана", "Клініка", "Їдьте північною дорогою до 14:00!"];
@@ -101,6 +101,53 @@ test("Arabic is mirrored and has its own plurals and digits, and users' text kee
   assert.ok(((await page.locator("#back").boundingBox())?.x ?? 0) > 180);
   const direction = (/** @type {string} */ what) => page.$eval(what, (one) => getComputedStyle(one).direction);
   assert.deepEqual([await direction("#roll-calls h2"), await direction("#roll-calls .order")], ["rtl", "ltr"]);
+  // A quoted name is set into a sentence, and its marks must not run the other way.
+  const [opening, closing] = await page.$eval("#roll-calls h2", ({ firstChild: text }) =>
+    ["«", "»"].map((mark) => {
+      const [range, place] = [new Range(), Object(text).data.indexOf(mark)];
+      range.setStart(Object(text), place);
+      range.setEnd(Object(text), place + 1);
+      return range.getBoundingClientRect().x;
+    }),
+  );
+  assert.ok(opening > closing);
+});
+
+test("a closed roll call and an urgent voice note are listed in the worker's language", async (context) => {
+  const say = wordsOf("ar");
+  const { me, caller, page, button } = await called(context, "ar-SD");
+  caller.run("contact", "add", "Me", me.address);
+  me.run("group", "create", "Склад", NAME, "--wait");
+  me.run("roll-call", "start", "Склад", ORDER, "--wait");
+  caller.run("sync");
+  caller.run("roll-call", "need-help", "--wait");
+  me.run("roll-call", "close", "--wait");
+  const note = new URL("../../swarmpost-pack/tests/samples/chromium.webm", import.meta.url).pathname;
+  caller.run("send", me.address, "--voice", note, "--urgent", "--wait");
+  await page.locator("#roll-calls .danger").waitFor();
+  await button(say("Board")).click();
+  await page.locator("#board-as-of", { hasText: say("Closed") }).waitFor();
+  assert.doesNotMatch(await page.locator("#board-order").innerText(), /[a-z]/);
+  await page.keyboard.press("Escape");
+  await page.locator("#show-needs").click();
+  await page.locator("#needs-list li").nth(2).waitFor();
+  assert.doesNotMatch(await page.locator("#needs-list").innerText(), /[a-z]/);
+});
+
+test("a board's counts break no long word", async (context) => {
+  const { me, page, button, open, screenshot } = await called(context, "uk-UA");
+  me.run("group", "create", "Склад", NAME, "--wait");
+  me.run("roll-call", "start", "Склад", ORDER, "--wait");
+  await open("Склад");
+  await button(wordsOf("uk")("Board")).click();
+  const lines = await measure(page.locator("#board-counts .needs_help"), ({ lastChild: text }) => {
+    const firstWord = new Range();
+    firstWord.setStart(Object(text), 1);
+    firstWord.setEnd(Object(text), Object(text).data.indexOf(" ", 1));
+    return firstWord.getClientRects().length;
+  });
+  await screenshot("uk-board");
+  assert.equal(lines, 1);
 });
 
 test("a worker's choice outranks the browser's, and lasts", async (context) => {
@@ -113,4 +160,18 @@ test("a worker's choice outranks the browser's, and lasts", async (context) => {
   await button("Mwen").click();
   await page.locator("#me").getByLabel("Lang").selectOption("en");
   await button("I need help").waitFor();
+});
+
+test("a packed file's button stays in sight under long words", async (context) => {
+  const say = wordsOf("es");
+  const { page, button } = await called(context, "es-CO");
+  world.down();
+  context.after(() => world.up());
+  await button(say("I need help")).click();
+  await button(say("Courier")).click({ timeout: 120_000 });
+  await button(say("Pack a file for the driver")).click();
+  await button(say("Save")).waitFor();
+  await page.locator("#courier-delay").waitFor();
+  const [save, dialog] = [await button(say("Save")).boundingBox(), await page.locator("#courier").boundingBox()];
+  assert.ok(save && dialog && save.y + save.height <= dialog.y + dialog.height, JSON.stringify([save, dialog]));
 });

@@ -88,6 +88,31 @@ test("a reply outlasts a reload as a draft, leads to its message, and loses its 
   assert.doesNotMatch((await page.locator("body").textContent()) ?? "", /fuel/);
 });
 
+test("a cancelled reply is written again as a reply, and a cancelled correction not as a plain message", async (context) => {
+  const { amina, page, button, message, open, write } = await start(context);
+  await page.setViewportSize(PHONE);
+  amina.run("send", "Me", "Is there fuel?", "--wait");
+  await open("Amina");
+  await write("Meet at 5");
+  await message("Meet at 5").getByText("Saved").waitFor();
+  await message("Is there fuel?").getByRole("button", { name: "Reply" }).click();
+  world.down();
+  context.after(() => world.up());
+  await page.locator("#link:not(.online)").waitFor();
+
+  await write("Two drums");
+  await message("Two drums").getByRole("button", { name: "Cancel" }).click();
+  await button("Write it again").click();
+  await page.locator("#replied", { hasText: "Is there fuel?" }).waitFor();
+
+  await message("Meet at 5").getByRole("button", { name: "Change" }).click();
+  await page.getByLabel("New words").fill("Meet at 6");
+  await button("Send correction").click();
+  await message("Meet at 6").getByRole("button", { name: "Cancel" }).click();
+  await message("Meet at 6").getByText("Cancelled").waitFor();
+  assert.equal(await message("Meet at 6").getByRole("button", { name: "Write it again" }).count(), 0);
+});
+
 test("“Got it” reaches its sender, and an expired message goes again and is delivered", async (context) => {
   const { amina, page, button, message, open, write, screenshot } = await start(context);
   const retention = (/** @type {string} */ time) =>

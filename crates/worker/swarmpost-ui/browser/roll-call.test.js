@@ -195,3 +195,24 @@ test("a caller is told that their mailbox is full, still gets a call for help, a
   await button("Make room").waitFor({ state: "hidden" });
   assert.ok(fits(45_000));
 });
+
+test("a corrected order passes for current in no list", async (context) => {
+  const { me, amina, page, button } = await start(context);
+  await page.setViewportSize(PHONE);
+  amina.run("group", "create", "Clinic", "Me", "--wait");
+  amina.run("roll-call", "start", "Clinic", NORTH, "--wait");
+  amina.run("roll-call", "correct", SOUTH, "--wait");
+  await page.locator("#roll-calls", { hasText: SOUTH }).waitFor();
+  await page.locator("#show-needs").click();
+  await page.locator("#needs-list", { hasText: SOUTH }).waitFor();
+  assert.doesNotMatch(await page.locator("#needs-list").innerText(), /north/);
+  await button("Done").click();
+
+  await page.locator("#search").fill("north");
+  assert.match(await page.locator("#hits button").innerText(), /no longer stands/);
+  await button("Clear").click();
+
+  me.run("delete", String(me.run("search", "south")[0].row));
+  const preview = page.locator("#conversations a", { hasText: "Clinic" }).filter({ hasNotText: SOUTH });
+  assert.doesNotMatch(await preview.innerText(), /north/);
+});

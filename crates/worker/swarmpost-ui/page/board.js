@@ -1,6 +1,7 @@
 // Who has answered one of the worker's own roll calls.
 
 import { call } from "./api.js";
+import { postWords } from "./core-words.js";
 import { ask, attempt, find, make, showAll, submitsOnce } from "./dom.js";
 import { nameOr, time } from "./format.js";
 import { digits, plural, t } from "./language.js";
@@ -128,7 +129,7 @@ function show({
   unknown_left_out,
 }) {
   const deleted = t("It was deleted here, so this has only those who have replied since.");
-  find("p", "board-order").textContent = partial ? deleted : one.text || (one.file && t("Voice note"));
+  find("p", "board-order").textContent = partial ? deleted : postWords(one.text ?? "") || (one.file && t("Voice note"));
   const isUnsent = ["queued", "unknown", "refused"].includes(one.state ?? "");
   const change = one.closed ? t("Closed") : versions.length > 1 && t("Version {version}", { version: versions.length });
   const answers = t("Answers {when}.", { when: asOf(one) });

@@ -233,13 +233,14 @@ function putInBox(key, written) {
  * Puts a message that was cancelled back into the box.
  * @param {import("./api.js").Entry} entry
  */
-export async function writeAgain({ row, urgent, file }) {
+export async function writeAgain({ row, urgent, file, reply_to }) {
   const key = open?.key ?? "";
   const data = file && (await fileOf(row));
   const attached = file && data ? new File([data], file.name, { type: data.type }) : undefined;
   // It has been prepared once.
   if (attached) originals.add(attached);
-  putInBox(key, { text: (await call("GetLine", { row })).text, file: attached, urgent });
+  const { text } = await call("GetLine", { row });
+  putInBox(key, { text, file: attached, urgent, reply: reply_to?.row ?? undefined });
   keepDraft(key);
 }
 

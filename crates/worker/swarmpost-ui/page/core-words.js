@@ -39,6 +39,8 @@ const HEADINGS = Object.entries({
   "Roll call closed: This order no longer stands, and needs no answer.": t(
     "Roll call closed: This order no longer stands, and needs no answer.",
   ),
+  // A closed call's own text has no heading.
+  "This order no longer stands, and needs no answer.": t("Closed: its order no longer stands."),
   "Roll call, corrected: ": `${t("Roll call, corrected:")} `,
   "Roll call: ": `${t("Roll call:")} `,
 });

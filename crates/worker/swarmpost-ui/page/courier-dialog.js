@@ -46,6 +46,8 @@ const warning = (/** @type {string} */ text) => make("p", { className: "warning"
 /** @type {(lines: (HTMLElement | false | 0)[]) => HTMLElement[]} */
 const present = (lines) => lines.filter((one) => !!one);
 
+const showPacked = () => find("ul", "packed-file").firstElementChild?.scrollIntoView({ block: "nearest" });
+
 /** @param {import("./api.js").State | undefined} state */
 export function show(state) {
   latest = state;
@@ -53,12 +55,16 @@ export function show(state) {
   showAll(find("ul", "courier-needs"), hasOpened ? state.needs : [], drawNeed);
   const { courier } = state;
   const since = courier?.unconfirmed_since;
-  find("p", "courier-delay").textContent = [
+  const delay = find("p", "courier-delay");
+  const before = delay.textContent;
+  delay.textContent = [
     courier && completeness(courier),
     since && t("What you have written since {time} is not all saved.", { time: time(since) }),
   ]
     .filter(Boolean)
     .join(" ");
+  // Those words come a moment after a packed file, and would push its buttons off a phone's screen.
+  if (delay.textContent !== before) showPacked();
   showTrip(state.online);
 }
 
@@ -99,7 +105,7 @@ submitsOnce(find("form", "pack-form"), async () => {
   ];
   packed.append(...present(lines));
   place.append(drawFile(name, make("small", {}, size(contents.size)), async () => contents));
-  place.scrollIntoView({ block: "nearest" });
+  showPacked();
 });
 
 /** @param {Opened} file */

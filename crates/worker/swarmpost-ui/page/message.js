@@ -71,7 +71,8 @@ export function drawMessage(entry, where, goTo) {
   const isWrong = receipt ? receipt === "expired" : state === "refused";
   // A reply to a roll call would pass for an answer, and reach no board.
   const mayReply = mayWrite && !entry.is_order && !entry.superseded && state !== "cancelled";
-  const mayRewrite = mayWrite && state === "cancelled" && !entry.is_order && (!!text || !!file);
+  // From the box, a correction would go as a plain message, and leave the first words standing.
+  const mayRewrite = mayWrite && state === "cancelled" && !entry.is_order && !entry.revises && (!!text || !!file);
   const mayResend = entry.may_resend || (resend === "failed" && file?.state !== "deleted" && !entry.superseded);
   /**
    * @param {string} name

@@ -6,6 +6,7 @@ import { find, make, showAll } from "./dom.js";
 import { plural, t } from "./language.js";
 import { go } from "./navigation.js";
 import { aimAt } from "./thread.js";
+import { fileTitle } from "./voice.js";
 
 /**
  * @typedef {object} Need
@@ -49,7 +50,7 @@ export function drawNeed({ kind, key, name, count: many, row, text, roll_call })
     if (row !== null) aimAt(key, row);
     go(key);
   };
-  const about = kind === "mailbox_full" ? [t("Make room")] : [name, postWords(text)];
+  const about = kind === "mailbox_full" ? [t("Make room")] : [name, fileTitle(postWords(text))];
   const lines = [make("strong", { className: "warning" }, what), ...about.map((line) => make("bdi", {}, line))];
   const item = make("li", { className: "need" }, make("button", { type: "button", onclick }, ...lines));
   return item;

@@ -15,7 +15,7 @@ import { fileTitle } from "./voice.js";
  */
 export function briefly({ text, superseded, withdrawn, kind }, fileName) {
   if (withdrawn) return t("This message was withdrawn");
-  if (superseded && !text) return t("These words no longer stand");
+  if (superseded) return t("These words no longer stand");
   return kind === "withdrawal" ? t("Withdraws an earlier message") : text || fileTitle(fileName ?? "");
 }
 

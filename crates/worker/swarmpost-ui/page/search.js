@@ -6,6 +6,7 @@ import { isolated, nameOr, time } from "./format.js";
 import { t } from "./language.js";
 import { go } from "./navigation.js";
 import { aimAt } from "./thread.js";
+import { fileTitle } from "./voice.js";
 
 /** @typedef {import("./api.js").Entry & {conversation: string, excerpt: [string, string, string]}} Found */
 /** @typedef {Found & Record<"group" | "to" | "to_name", string | null>} Hit */
@@ -74,7 +75,8 @@ function show(hits, isDone) {
 }
 
 /** @param {Hit} hit */
-function draw({ row, conversation, excerpt, group, to, to_name, from, from_name, state, written_at, file }) {
+function draw(hit) {
+  const { row, conversation, excerpt, group, to, to_name, from, from_name, state, written_at, file } = hit;
   const author = state === "received" ? nameOr(from_name, from) : t("You");
   const place = group
     ? t("in {group}", { group: isolated(group) })
@@ -94,8 +96,9 @@ function draw({ row, conversation, excerpt, group, to, to_name, from, from_name,
       make("bdi", { dir: document.dir }, make("bdi", {}, author), place && ` ${place}`),
     ),
     make("span", { className: "when" }, time(written_at)),
+    hit.superseded && make("span", { className: "excerpt warning" }, t("This order no longer stands")),
     make("span", { className: "excerpt", dir: "auto" }, excerpt[0], make("mark", {}, excerpt[1]), excerpt[2]),
-    !!file && make("span", { className: "excerpt", dir: "auto" }, file.name),
+    !!file && make("span", { className: "excerpt", dir: "auto" }, fileTitle(file.name)),
   );
   return make("li", {}, button);
 }

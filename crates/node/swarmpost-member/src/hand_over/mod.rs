@@ -18,19 +18,19 @@ use swarmpost_wire::mail::{Item, NotSaved, Refusal, Reply};
 
 use self::old_log::{OldLog, Receipt};
 use crate::peer::{Message, Outcome, Ticket};
+use crate::placement::fellows;
 use crate::shards::Shards;
 
 const LOOK_GAP: Duration = Duration::from_secs(1);
 const ANSWER_WAIT: Duration = Duration::from_secs(4);
 const RETRY_GAP: Duration = Duration::from_millis(250);
-/// After this many tries in vain, other logs have their turn.
-const TRIES_MAX: u32 = 20;
-/// For a log that cannot be read or marked.
-const REST: Duration = Duration::from_secs(60);
+/// Other logs have their turn once no leader has answered for this long, or for the second if some reading would be lost.
+const PATIENCE: [Duration; 2] = [Duration::from_secs(4), Duration::from_secs(20)];
 const NEVER: Moment = Moment(u64::MAX);
 
-/// Posts whose records are not back are offered again after an eighth of the time that they have waited, within these.
-const ROUND_GAPS: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(600)];
+/// A log that cannot be read or marked, or has posts whose records are not back, rests for an eighth of the time that it has
+/// waited, within these.
+const RESTS: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(600)];
 
 /// Some of a log's mail, in its order. An empty one only asks for the shard's epochs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,7 +62,7 @@ pub struct HandOver {
     tried: BTreeMap<String, Moment>,
     /// The logs that have only such posts left.
     resting: BTreeMap<String, OldLog>,
-    /// When each first rested.
+    /// When each log first rested.
     resting_since: BTreeMap<String, Moment>,
     /// For each marked log, the map's epoch in which its receipt was last found good.
     cleared: BTreeMap<String, EpochName>,
@@ -77,14 +77,16 @@ struct Task {
     /// Once the shard's epochs are known, and while no job has it.
     log: Option<OldLog>,
     mail: Vec<OldMail>,
+    /// Stays the same until the parcel is answered, so that a late answer counts.
+    ticket: Option<Ticket>,
+    /// The leader, going by the last answer.
     hint: Option<NodeId>,
-    tries: u32,
+    advanced_at: Moment,
     step: Step,
 }
 
 enum Step {
     SendAt(Moment),
-    Sent(Ticket, Moment),
     /// It brings `None` once the log is spent, and marked so.
     Reading(Running<swarmpost_log::Result<Option<Read>>>),
 }
@@ -112,20 +114,22 @@ impl HandOver {
                 log: self.resting.remove(&name),
                 name,
                 mail: Vec::new(),
+                ticket: None,
                 hint: None,
-                tries: 0,
+                advanced_at: now,
                 step: Step::SendAt(now),
             });
         }
         let Some(task) = &mut self.task else { return };
-        let rest = match &mut task.step {
-            Step::SendAt(due) | Step::Sent(_, due) if now < *due => return,
-            Step::SendAt(_) | Step::Sent(..) if task.tries < TRIES_MAX => return task.send(cx, shards),
-            Step::SendAt(_) | Step::Sent(..) => Duration::ZERO,
+        let is_patient = now - task.advanced_at < PATIENCE[usize::from(task.log.is_some())];
+        match &mut task.step {
+            Step::SendAt(due) if now < *due => return,
+            Step::SendAt(_) if is_patient => return task.send(cx, shards),
+            Step::SendAt(_) => {}
             Step::Reading(job) => match job.take() {
                 None => return,
                 Some(Ok(Some((log, mail)))) => {
-                    (task.log, task.mail) = (Some(log), mail);
+                    (task.log, task.mail, task.advanced_at) = (Some(log), mail, now);
                     return task.send(cx, shards);
                 }
                 Some(Ok(None)) => {
@@ -137,16 +141,23 @@ impl HandOver {
                     }
                     self.resting_since.remove(&task.name);
                     self.next_look = now;
-                    Duration::ZERO
                 }
                 Some(Err(error)) => {
                     tracing::debug!(name = task.name, %error, "a set-aside log's mail cannot be handed over");
-                    REST
+                    return self.rest(now, None);
                 }
             },
-        };
-        self.tried.insert(mem::take(&mut task.name), now + rest);
+        }
+        self.tried.insert(mem::take(&mut task.name), now);
         self.task = None;
+    }
+
+    /// Ends the task for a while. The next will go on with `log`.
+    fn rest(&mut self, now: Moment, log: Option<OldLog>) {
+        let Some(Task { name, .. }) = self.task.take() else { return };
+        let waited = now - *self.resting_since.entry(name.clone()).or_insert(now);
+        self.tried.insert(name.clone(), now + (waited / 8).clamp(RESTS[0], RESTS[1]));
+        self.resting.extend(log.map(|log| (name, log)));
     }
 
     /// Those of the `marked` logs whose mail the map says may be lost again. Only the leader's epochs can settle that.
@@ -174,11 +185,11 @@ impl HandOver {
     }
 
     pub fn awaits(&self, ticket: Ticket) -> bool {
-        self.task.as_ref().is_some_and(|task| matches!(task.step, Step::Sent(own, _) if own == ticket))
+        self.task.as_ref().is_some_and(|task| task.ticket == Some(ticket))
     }
 
     /// Takes the outcome that it [awaits](Self::awaits).
-    pub fn hear(&mut self, cx: &mut Context<'_>, shards: &Shards, outcome: Outcome) {
+    pub fn hear(&mut self, cx: &mut Context<'_>, shards: &Shards, from: NodeId, outcome: Outcome) {
         let Some(task) = &mut self.task else { return };
         task.step = Step::SendAt(cx.now.moment + RETRY_GAP);
         let (saved, rest, epochs, taken) = match outcome {
@@ -188,9 +199,10 @@ impl HandOver {
             Outcome::NotLeader(hint) => return task.hint = hint,
             _ => return,
         };
+        (task.ticket, task.hint) = (None, Some(from));
         self.items_total += task.mail.drain(..saved.min(task.mail.len())).len() as u64;
         if saved > 0 || task.mail.is_empty() {
-            task.tries = 0;
+            task.advanced_at = cx.now.moment;
         }
         if rest == Some(NotSaved::Refused(Refusal::Stale))
             && let Some((log, first)) = task.log.as_mut().zip(task.mail.first())
@@ -198,7 +210,7 @@ impl HandOver {
             let mailbox = first.mailbox;
             log.postpone(first);
             task.mail.retain(|mail| mail.mailbox != mailbox || mail.record.0 == 0);
-            task.tries = 0;
+            task.advanced_at = cx.now.moment;
         }
         let Some(epochs) = epochs else { return };
         let (roster, lives) = (&cx.network.roster, cx.network.map.lives());
@@ -211,11 +223,7 @@ impl HandOver {
             return;
         }
         if let Some(log) = task.log.take_if(|log| log.start_round(roster.time(), roster.policy.retention)) {
-            let (now, name) = (cx.now.moment, mem::take(&mut task.name));
-            let waited = now - *self.resting_since.entry(name.clone()).or_insert(now);
-            self.tried.insert(name.clone(), now + (waited / 8).clamp(ROUND_GAPS[0], ROUND_GAPS[1]));
-            self.resting.insert(name, log);
-            return self.task = None;
+            return self.rest(cx.now.moment, Some(log));
         }
         let (folder, shard, name, log) =
             (shards.replicas.set_aside_logs(), task.shard, task.name.clone(), task.log.take());
@@ -253,10 +261,10 @@ fn read_on(
             Err(error @ swarmpost_log::Error::Unreadable(_)) => {
                 tracing::warn!(name, %error, "a set-aside log is too damaged to hand anything over");
                 // Even an unchecked one stays, since it may have the last copy of something.
-                return Ok(folder.mark(name, &[]).map(|()| None)?);
+                return folder.mark(name, &[]).map(|()| None);
             }
             found => {
-                let left = folder.part_mark(name).ok().flatten().unwrap_or_default();
+                let left = folder.part_mark(name)?.unwrap_or_default();
                 found?.map(|(log, _)| {
                     let mut log = OldLog::new(log, &left, name, wall);
                     log.taken = taken;
@@ -279,27 +287,23 @@ fn read_on(
         Some(mut log) if !log.is_spent() => log.step(epochs, lives).map(|mail| Some((log, mail))),
         spent => {
             let receipt = spent.and_then(|log| log.receipt()).map(|receipt| receipt.bytes());
-            Ok(folder.mark(name, &receipt.unwrap_or_default()).map(|()| None)?)
+            folder.mark(name, &receipt.unwrap_or_default()).map(|()| None)
         }
     }
 }
 
 impl Task {
+    /// With no leader known, every member is asked. A guess would wait for each that is down.
     fn send(&mut self, cx: &mut Context<'_>, shards: &mut Shards) {
-        let (shard, ticket) = (self.shard, Ticket(cx.random.random()));
-        let plan = &cx.network.roster.shards[shard.0 as usize];
-        // A node that has not answered is no use as a guess.
-        self.hint.take_if(|_| matches!(self.step, Step::Sent(..)));
-        let leader = match shards.replicas.lead(cx.now, shard) {
-            Lead::At(leader) => Some(leader),
-            Lead::Absent => self.hint.or(plan.holders.iter().copied().cycle().nth(self.tries as usize)),
-            _ => None,
+        let (shard, ticket) = (self.shard, *self.ticket.get_or_insert_with(|| Ticket(cx.random.random())));
+        let history = cx.network.roster.shards[shard.0 as usize].history;
+        let (parcel, hint) = (Parcel { shard, history, mail: self.mail.clone() }, self.hint.take());
+        self.step = Step::SendAt(cx.now.moment + ANSWER_WAIT);
+        let asked = match shards.replicas.lead(cx.now, shard) {
+            Lead::Here { .. } => return shards.take_parcel(cx, (cx.me, ticket), &parcel),
+            Lead::At(leader) => vec![leader],
+            _ => hint.filter(|hint| *hint != cx.me).map_or_else(|| fellows(cx, shard), |hint| vec![hint]),
         };
-        let parcel = Parcel { shard, history: plan.history, mail: self.mail.clone() };
-        (self.step, self.tries) = (Step::Sent(ticket, cx.now.moment + ANSWER_WAIT), self.tries + 1);
-        match leader.filter(|leader| *leader != cx.me) {
-            Some(leader) => Message::HandOver(ticket, parcel).send(cx, leader),
-            None => shards.take_parcel(cx, (cx.me, ticket), &parcel),
-        }
+        asked.into_iter().for_each(|node| Message::HandOver(ticket, parcel.clone()).send(cx, node));
     }
 }

@@ -274,10 +274,11 @@ impl Desk<'_> {
         }
     }
 
-    /// For all but short messages. Dropped mail stays on the disk until it expires, and only a quota of it is free.
+    /// For all but short messages.
     fn free_bytes(&self, mailbox: &MailboxId) -> u64 {
         let uncounted = self.rules().mailbox_bytes_max.saturating_mul(if self.is_healing() { 2 } else { 1 });
-        let dropped = self.ledger.mailbox(mailbox).map_or(0, |mailbox| mailbox.dropped.excess(uncounted));
+        let dropped = self.ledger.mailbox(mailbox).map(|it| it.dropped.excess(uncounted, self.replicas));
+        let dropped = dropped.unwrap_or(0);
         self.free_bytes_with(mailbox, 0).saturating_sub(dropped)
     }
 

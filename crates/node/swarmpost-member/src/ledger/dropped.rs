@@ -1,6 +1,7 @@
-//! Mail that its owner has dropped. It stays in the log until it expires, so it cannot all be free of the quota.
+//! Mail that its owner has dropped. It stays in the log until it expires, so on a disk that is short of room it cannot all be free of the quota.
 
 use serde::{Deserialize, Serialize};
+use swarmpost_replica::Replicas;
 
 /// It is counted in lots of this part of the quota, each until its newest head expires.
 const LOTS_PER_QUOTA: u64 = 16;
@@ -31,9 +32,10 @@ impl Dropped {
         self.0.drain(..self.0.partition_point(|(index, _)| *index <= through)).count() > 0
     }
 
-    /// What counts against the quota, if `free_bytes` of it do not.
-    pub fn excess(&self, free_bytes: u64) -> u64 {
-        self.bytes().saturating_sub(free_bytes)
+    /// What counts against the quota, if `free_bytes` of it do not. None does while the disk has room to spare.
+    pub fn excess(&self, free_bytes: u64, replicas: &Replicas) -> u64 {
+        let excess = self.bytes().saturating_sub(free_bytes);
+        if excess > 0 && replicas.is_half_full() { excess } else { 0 }
     }
 
     fn bytes(&self) -> u64 {

@@ -4,6 +4,7 @@ use std::{collections::VecDeque, ops::Range, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use swarmpost_base::MailboxId;
+use swarmpost_replica::Replicas;
 use swarmpost_wire::mail::{Item, Room, Tag};
 
 use super::heads::HeadCopy;
@@ -76,8 +77,8 @@ impl Mailbox {
     }
 
     /// How it stands to its quota. Dropped mail keeps no short message out.
-    pub fn room(&self, quota: u64) -> Room {
-        let with_dropped = Room::of(self.bytes() + self.dropped.excess(quota), quota);
+    pub fn room(&self, quota: u64, replicas: &Replicas) -> Room {
+        let with_dropped = Room::of(self.bytes() + self.dropped.excess(quota, replicas), quota);
         Room::of(self.bytes(), quota).max(with_dropped.min(Room::OnlyShort))
     }
 

@@ -12,6 +12,7 @@ mod reader;
 mod source;
 mod stream;
 mod task;
+mod uplink;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
@@ -30,6 +31,7 @@ use self::pause::Pause;
 use self::reader::Reader;
 use self::stream::{Stream, unavailable};
 use self::task::Next;
+use self::uplink::Uplink;
 use crate::circuit::{self, Circuit, CircuitKey};
 use crate::command::{Command, topic};
 use crate::metrics::Totals;
@@ -41,6 +43,9 @@ use crate::shards::Shards;
 const STREAMS_MAX: usize = 32_768;
 /// Streams that are out of credit, each with up to 48 KiB unsent. Past this, the one that has waited longest is reset.
 const BLOCKED_MAX: usize = 2048;
+/// Readers who wait for a proof have no receipt, and are all answered together when it comes. Past this, others are better
+/// off in the queue. That costs them nothing, since any proof that is asked for meanwhile will do.
+const UNPROVED_MAX: usize = 192;
 const RETRY_AFTER_MS: u32 = 1000;
 /// What one flush spends on readers, so that sends and heartbeats are never far behind.
 const FLUSH_BYTES: usize = 512 * 1024;
@@ -68,6 +73,9 @@ pub struct Reads {
     ready: VecDeque<CircuitKey>,
     /// Each middle whose link is clogged, with the streams whose turn has come meanwhile.
     clogged: BTreeMap<NodeId, Vec<CircuitKey>>,
+    uplink: Uplink,
+    /// The streams whose turn has come while that was full.
+    awaiting_uplink: Vec<CircuitKey>,
     blocked: BTreeSet<(Moment, CircuitKey)>,
     cache: Cache,
     disk: DiskQueue,
@@ -138,6 +146,8 @@ impl Reads {
         (shard, unchecked): (ShardId, UncheckedRequest),
     ) {
         let key = circuit.key;
+        totals.reads_started += 1;
+        totals.read_wait += cx.now.moment - circuit.arrived;
         self.remove(key);
         if self.streams.len() >= STREAMS_MAX {
             let busy = Reply::Declined(Refusal::Busy { retry_after_ms: RETRY_AFTER_MS });
@@ -193,11 +203,18 @@ impl Reads {
         }
     }
 
-    /// Sets a stream aside if its middle's link is clogged. One that has yet to answer goes on, or its reader would ask again.
+    /// Whether as many replies are in the uplink, or will be after the next proof, as may be.
+    pub fn is_uplink_full(&self) -> bool {
+        let unproved: usize = self.audiences.values().map(|audience| audience.awaiting_freshness.len()).sum();
+        self.uplink.is_full() || unproved >= UNPROVED_MAX
+    }
+
+    /// Sets a stream aside if its replies would stand in a queue. One that has yet to answer goes on, or its reader would
+    /// ask again.
     fn holds(&mut self, key: CircuitKey) -> bool {
-        let Some((held, stream)) = self.clogged.get_mut(&key.0).zip(self.streams.get_mut(&key)) else {
-            return false;
-        };
+        let for_uplink = self.uplink.is_full().then_some(&mut self.awaiting_uplink);
+        let held = self.clogged.get_mut(&key.0).or(for_uplink);
+        let Some((held, stream)) = held.zip(self.streams.get_mut(&key)) else { return false };
         let is_held = stream.has_answered && !stream.is_subscribed();
         if is_held {
             (stream.ready, stream.awaits_disk, stream.awaiting_freshness_since) = (true, false, None);
@@ -281,6 +298,7 @@ impl Reads {
                 spent += TURN_BYTES + self.take_turn(cx, shards, totals, key, true);
             }
         }
+        self.review_uplink(cx, shards);
         self.has_disk_turns = self.disk.is_wanted() && self.disk.has_room(is_syncing);
         while self.blocked.len() > BLOCKED_MAX
             && let Some((_, key)) = self.blocked.pop_first()
@@ -288,6 +306,18 @@ impl Reads {
             totals.slow_readers_reset += 1;
             self.remove(key);
             circuit::reset(cx, key);
+        }
+    }
+
+    fn review_uplink(&mut self, cx: &Context<'_>, shards: &mut Shards) {
+        self.uplink.review(cx.now.moment, |since, shard| {
+            shards.held.get(&shard).and_then(Shard::serving).is_some_and(|ledger| {
+                shards.replicas.freshness_since(cx.now, shard, ledger.applied(), since, |_| false)
+                    == Freshness::Checking
+            })
+        });
+        if !self.uplink.is_full() {
+            self.ready.extend(self.awaiting_uplink.drain(..));
         }
     }
 
@@ -334,6 +364,7 @@ impl Reads {
             }
         }
         bytes += stream.pad();
+        self.uplink.note_written(cx.now.moment, stream.shard, bytes);
         self.transmit(cx, key);
         if let Some(branch) = branch {
             let key = branch.circuit.key;

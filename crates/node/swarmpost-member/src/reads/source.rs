@@ -121,7 +121,7 @@ impl Source<'_> {
 
     pub fn room(&self) -> Room {
         let (mailbox, rules) = (self.ledger.mailbox(self.mailbox), self.ledger.rules());
-        mailbox.zip(rules).map_or(Room::Enough, |(it, rules)| it.room(rules.mailbox_bytes_max))
+        mailbox.zip(rules).map_or(Room::Enough, |(it, rules)| it.room(rules.mailbox_bytes_max, self.replicas))
     }
 
     pub fn is_hopeless(&self, freshness: Freshness) -> bool {

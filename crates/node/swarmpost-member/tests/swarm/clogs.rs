@@ -130,3 +130,57 @@ fn a_crowd_that_fills_the_uplink_ends_no_subscription_and_delays_no_post_for_lon
     assert!(longest < 2 * SECOND, "{longest:?}");
     assert!(readers.iter().all(|&reader| reached(&fleet, reader).number >= 6));
 }
+
+/// A guard gives a read that has had no word to a second member, and both would serve it.
+#[test]
+fn every_reader_of_a_crowd_that_is_too_much_for_the_uplink_has_word_soon_and_the_uplink_stays_busy() {
+    const UPLINK: u64 = 30_000_000;
+    let (mut fleet, group, _) = followed_group(12);
+    fleet.node(MEMBER).uplink = Some(UPLINK);
+    let (began, mut readers, mut unheard) = (fleet.now, Vec::new(), Vec::new());
+    let mut longest = Duration::ZERO;
+    while readers.len() < 4000 || !unheard.is_empty() {
+        // Twice what the uplink carries.
+        let new = crowd(&mut fleet, &group, if readers.len() < 4000 { 25 } else { 0 });
+        unheard.extend(new.iter().map(|&reader| (reader, fleet.now)));
+        readers.extend(new);
+        fleet.run_for(SECOND / 100);
+        unheard.retain(|&(it, _)| !fleet.stream(it).is_queued && fleet.stream(it).replies.is_empty());
+        longest = unheard.first().map_or(longest, |&(_, asked)| longest.max(fleet.now - asked));
+    }
+    fleet.run_until("all are served", |fleet| readers.iter().rev().all(|&it| fleet.stream(it).ended));
+    assert!(readers.iter().all(|&reader| reached(&fleet, reader).number == 12));
+    let bytes: usize = readers.iter().flat_map(|&reader| &fleet.stream(reader).frame_bytes).sum();
+    let use_of_uplink = bytes as f64 / UPLINK as f64 / (fleet.now - began).as_secs_f64();
+    println!("{longest:?} {use_of_uplink}");
+    assert!(longest < SECOND / 2 && use_of_uplink > 0.9, "{longest:?} {use_of_uplink}");
+}
+
+#[test]
+fn a_follower_with_a_backlog_passes_a_crowd_that_fetches_though_the_uplink_is_full() {
+    let (mut fleet, group, _) = followed_group(12);
+    fleet.node(MEMBER).uplink = Some(30_000_000);
+    crowd(&mut fleet, &group, 6000);
+    fleet.run_for(SECOND);
+    let followers = [(); 20].map(|()| follow_from(&mut fleet, &group, Cursor::default()));
+    fleet.run_for(SECOND);
+    assert!(followers.iter().all(|&follower| reached(&fleet, follower).number == 12));
+    assert!(fleet.metric(MEMBER, "member_onions_queued") > 2000);
+}
+
+/// A node hears of a clog a few turns late.
+#[test]
+fn a_link_that_has_cleared_gets_few_reads_in_its_first_turns_and_soon_a_whole_turns() {
+    let (mut fleet, group, _) = followed_group(10);
+    fleet.post(MEMBER, Event::PeerClogged(MIDDLE, true));
+    let readers = crowd(&mut fleet, &group, 600);
+    fleet.run_for(SECOND);
+    fleet.node(MEMBER).full_turn = TURN;
+    fleet.post(MEMBER, Event::PeerClogged(MIDDLE, false));
+    let mut served_after = |turns: u32| {
+        fleet.run_for(turns * TURN);
+        readers.iter().filter(|&&reader| fleet.stream(reader).ended).count()
+    };
+    let [first, later, last] = [3, 17, 10].map(&mut served_after);
+    assert!((1..=6).contains(&first) && last - later >= 150, "{first} {later} {last}");
+}

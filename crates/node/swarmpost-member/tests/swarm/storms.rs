@@ -3,6 +3,8 @@
 use std::time::Duration;
 
 use swarmpost_base::NodeId;
+use swarmpost_disk::MemoryDisk;
+use swarmpost_onion::{Keyring, PeelError};
 use swarmpost_service::Event;
 use swarmpost_wire::mail::{Fetch, ItemKind, Op, Refusal, Reply};
 use swarmpost_wire::peer::{CircuitId, Forward, QUEUE_WAIT_MAX};
@@ -46,6 +48,37 @@ fn a_crowd_is_told_to_wait_and_all_are_served_in_order_with_no_election() {
     assert!(readers.iter().all(|&reader| is_served(&fleet, reader)));
     assert_eq!(fleet.metric(LEADER, "member_onions_queued"), 0);
     assert_eq!(fleet.copy(LEADER).unwrap().leads_in_term, term);
+}
+
+/// This fleet has no agent, so only jobs write the record.
+#[test]
+fn jobs_record_a_crowds_onions_and_a_restart_opens_none_again_that_was_started() {
+    let (mut fleet, group) = starved();
+    let keys = MemoryDisk::new();
+    fleet.node(LEADER).keyring = Keyring::open(keys.shared(), &mut fleet.random).unwrap();
+    crowd(&mut fleet, &group, 2000);
+    fleet.run_until("the crowd is peeled", |fleet| fleet.metric(LEADER, "member_onions_total") > 2000);
+    // Each has a mailbox of its own, so none waits for the crowd.
+    for round in 0..3 {
+        let owners = (0..20).map(|number| Owner::new(2 + 20 * round + number));
+        let readers =
+            Vec::from_iter(owners.map(|owner| fleet.begin(LEADER, &owner, Op::Fetch(owner.fetch()))));
+        let peeled = fleet.metric(LEADER, "member_onions_total");
+        fleet.run_until("they join the lines", |fleet| {
+            fleet.metric(LEADER, "member_onions_total") == peeled + 20
+        });
+        let mut restarted = Keyring::open(keys.copy().shared(), &mut fleet.random).unwrap();
+        for reader in readers {
+            let Forward::Open { header, payload, .. } = fleet.stream(reader).opening.clone() else {
+                panic!()
+            };
+            assert_eq!(
+                restarted.peel_member(&header, payload, &mut fleet.random).err(),
+                Some(PeelError::Replayed)
+            );
+            assert!(matches!(fleet.replies(reader)[..], [Reply::Page(_)]));
+        }
+    }
 }
 
 #[test]

@@ -30,8 +30,32 @@ fn of_two_files_that_together_pass_the_quota_one_is_saved_and_the_other_after_a_
     assert_eq!(fleet.has_parts(LEADER, &ada, 2, 6), [true; 6]);
 }
 
+/// Leaves each disk less room than two of those files take.
+fn shrink_disks(fleet: &mut Fleet) {
+    const RESERVE_BYTES: u64 = 64 << 20;
+    for node in fleet.nodes.values() {
+        node.data.set_capacity(Some(node.data.used_bytes() + RESERVE_BYTES + 11 * 4096));
+    }
+}
+
 #[test]
-fn dropped_files_fill_twice_the_quota_until_they_expire_and_keep_no_text_out() {
+fn a_drop_always_makes_room_while_the_disks_have_it() {
+    let (mut fleet, ada) = with_quota(10 * 4096);
+    for number in 1..=20 {
+        assert_eq!(fleet.send(LEADER, &ada, file(number)), saved(7));
+        assert_eq!(fleet.drop(LEADER, &ada, number.into()), Reply::Dropped);
+    }
+    assert_eq!(fleet.pages(NodeId(2), &ada, ada.fetch()).unwrap()[0].room, Room::Enough);
+
+    shrink_disks(&mut fleet);
+    assert_eq!(fleet.send(LEADER, &ada, file(21)), refused_after(1, Refusal::MailboxFull));
+    assert_eq!(fleet.pages(NodeId(2), &ada, ada.fetch()).unwrap()[0].room, Room::OnlyShort);
+    fleet.nodes.values().for_each(|node| node.data.set_capacity(None));
+    assert_eq!(fleet.send(LEADER, &ada, file(21)), saved(7));
+}
+
+#[test]
+fn on_half_full_disks_dropped_files_fill_twice_the_quota_until_they_expire_and_keep_no_text_out() {
     let (mut fleet, ada) = (Fleet::new(10), Owner::new(1));
     fleet.change(|_, roster| roster.policy.mailbox_bytes_max = 10 * 4096);
     let refused = |fleet: &mut Fleet, member| match fleet.send(member, &ada, file(9)) {
@@ -45,12 +69,20 @@ fn dropped_files_fill_twice_the_quota_until_they_expire_and_keep_no_text_out() {
         fleet.store(LEADER, &ada, &file(number));
         assert_eq!(fleet.drop(LEADER, &ada, u64::from(number) + 1), Reply::Dropped);
     }
+    shrink_disks(&mut fleet);
     assert!(refused(&mut fleet, LEADER));
     assert_eq!(fleet.send(LEADER, &ada, vec![text(4)]), saved(1));
     fleet.age(DAY * 6);
     // A newcomer learns of them from the log alone.
     let newcomers = nodes([6, 7, 8, 9, 10]);
+    fleet.nodes.values().for_each(|node| node.data.set_capacity(None));
     fleet.move_to(&newcomers);
+    // This outlasts the dropped files, so the disks stay half full.
+    let large = (0..4).map(|index| sized(1, ItemKind::Part { index }, PART_BYTES_MAX));
+    fleet.change(|_, roster| roster.policy.mailbox_bytes_max = 40 * 4096);
+    fleet.store(newcomers[0], &Owner::new(3), &Vec::from_iter(large.chain([head(1, 4)])));
+    fleet.change(|_, roster| roster.policy.mailbox_bytes_max = 10 * 4096);
+    shrink_disks(&mut fleet);
     assert!(refused(&mut fleet, newcomers[0]), "after a move");
     // One more text leaves the mailbox to the checkpoint, and many leave it to a batch of the index.
     for others in [200..=205, 300..=340] {
@@ -70,6 +102,7 @@ fn dropped_files_fill_twice_the_quota_until_they_expire_and_keep_no_text_out() {
     assert_eq!(fleet.pages(newcomers[0], &ada, ada.fetch()).unwrap()[0].room, Room::OnlyShort);
     assert_eq!(fleet.send(newcomers[0], &ada, vec![text(5)]), saved(1));
     fleet.age(DAY * 9);
+    shrink_disks(&mut fleet);
     assert_eq!(fleet.send(newcomers[0], &ada, file(9)), saved(7));
 }
 

@@ -42,9 +42,11 @@ const LIVE_UNACKNOWLEDGED_MAX: Duration = Duration::from_secs(3);
 /// No request waits on a copy, and its reader may pause for its disk.
 #[cfg(target_os = "linux")]
 const COPY_UNACKNOWLEDGED_MAX: Duration = Duration::from_secs(15);
-/// What waits in the kernel cannot be overtaken.
+/// What waits in the kernel cannot be overtaken, and a member's sixty connections to middles may share one full uplink.
 #[cfg(target_os = "linux")]
-const UNSENT_BYTES_MAX: u32 = 256 * 1024;
+const LIVE_UNSENT_BYTES_MAX: u32 = 32 * 1024;
+#[cfg(target_os = "linux")]
+const COPY_UNSENT_BYTES_MAX: u32 = 256 * 1024;
 
 pub type Stream = tokio_rustls::TlsStream<Tcp>;
 
@@ -108,7 +110,11 @@ pub fn keep_alive(socket: &TcpStream, purpose: Purpose) -> io::Result<()> {
         COPY_UNACKNOWLEDGED_MAX
     }))?;
     #[cfg(target_os = "linux")]
-    socket.set_tcp_notsent_lowat(UNSENT_BYTES_MAX)?;
+    socket.set_tcp_notsent_lowat(if purpose == Purpose::Live {
+        LIVE_UNSENT_BYTES_MAX
+    } else {
+        COPY_UNSENT_BYTES_MAX
+    })?;
     socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEP_ALIVE_AFTER).with_interval(KEEP_ALIVE_GAP))
 }
 

@@ -26,7 +26,7 @@ const LARGE_BYTES_MIN: usize = 4096;
 /// How much of the large replies goes into one write, and so how much a small frame waits behind.
 const TURN_BYTES: usize = 128 * 1024;
 /// So much behind an unfinished write clogs the connection. It keeps the socket fed while the node hears that it is clear.
-const CLOGGED_BYTES_MIN: usize = 64 * 1024;
+const CLOGGED_BYTES_MIN: usize = 16 * 1024;
 
 #[derive(Default)]
 pub struct Queue {

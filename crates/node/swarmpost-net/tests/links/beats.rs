@@ -1,16 +1,10 @@
 //! A guard that has a line serves each link on a beat. Run with `--nocapture` for the figures.
 
-use std::io::{self, IoSliceMut};
-use std::net::SocketAddr;
-use std::pin::Pin;
-use std::sync::{Arc, Mutex};
-use std::task::{Context, Poll};
+use std::sync::Arc;
 use std::time::Duration;
 
 use rand::SeedableRng;
 use swarmpost_base::Random;
-use swarmpost_link::quinn::udp::{RecvMeta, Transmit};
-use swarmpost_link::quinn::{AsyncUdpSocket, UdpPoller};
 use swarmpost_link::transport::quic::Port;
 use swarmpost_link::{Dialer, lock};
 use swarmpost_map::Contact;
@@ -23,43 +17,9 @@ use crate::appointments::crowd;
 use crate::bad_link::{EDGE, GEO, MOBILE};
 use crate::guard::{self, PASS, Worker};
 use crate::key;
+use crate::watched::Watched;
 
 const SEEDS: u64 = 20;
-
-/// Notes each moment at which it sends. A real socket would take one such burst in one call.
-/// The last field is how many packets it takes in one.
-#[derive(Debug)]
-struct Watched(Arc<dyn AsyncUdpSocket>, Mutex<Vec<Instant>>, usize);
-
-impl AsyncUdpSocket for Watched {
-    fn create_io_poller(self: Arc<Self>) -> Pin<Box<dyn UdpPoller>> {
-        self.0.clone().create_io_poller()
-    }
-
-    fn try_send(&self, transmit: &Transmit) -> io::Result<()> {
-        lock(&self.1).push(Instant::now());
-        let mut packets = transmit.contents.chunks(transmit.segment_size.unwrap_or(usize::MAX));
-        packets
-            .try_for_each(|contents| self.0.try_send(&Transmit { contents, segment_size: None, ..*transmit }))
-    }
-
-    fn max_transmit_segments(&self) -> usize {
-        self.2
-    }
-
-    fn poll_recv(
-        &self,
-        cx: &mut Context,
-        buffers: &mut [IoSliceMut<'_>],
-        metas: &mut [RecvMeta],
-    ) -> Poll<io::Result<usize>> {
-        self.0.poll_recv(cx, buffers, metas)
-    }
-
-    fn local_addr(&self) -> io::Result<SocketAddr> {
-        self.0.local_addr()
-    }
-}
 
 /// The seconds, the bursts and the calls to send that a download takes, summed over the seeds.
 async fn download(spec: LinkSpec, bytes: u32, has_line: bool, has_parity: bool) -> [f64; 3] {
@@ -68,7 +28,7 @@ async fn download(spec: LinkSpec, bytes: u32, has_line: bool, has_parity: bool) 
         let (network, mut random) = (MemoryNetwork::default(), Random::seed_from_u64(seed));
         let guard = Contact { key: key(1).public(), address: ([127, 0, 0, 1], 1).into() };
         let segments = if has_parity { 32 } else { 1 };
-        let socket = Arc::new(Watched(network.host().listen(guard.address).0, Mutex::default(), segments));
+        let socket = Arc::new(Watched::new(network.host().listen(guard.address).0, segments));
         let (port, (sender, events)) =
             (Port::new(&key(1), socket.clone(), random.fork()).unwrap(), mpsc::channel(64));
         let links = WorkerLinks::on_port(port, 0, sender);
@@ -86,7 +46,7 @@ async fn download(spec: LinkSpec, bytes: u32, has_line: bool, has_parity: bool) 
         worker.twice = has_parity;
         let (began, stream) = (Instant::now(), worker.ask(256, bytes, true));
         assert_eq!(worker.answer(stream).await, bytes as usize);
-        let mut bursts = lock(&socket.1).clone();
+        let mut bursts = lock(&socket.seen).calls.clone();
         bursts.retain(|at| *at >= began);
         let calls = bursts.len() as f64;
         bursts.dedup();

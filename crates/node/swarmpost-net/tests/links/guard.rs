@@ -60,6 +60,7 @@ pub fn serve(links: WorkerLinks, mut events: mpsc::Receiver<Event>) -> mpsc::Rec
 pub struct Worker {
     pub link: GuardLink,
     pub twice: bool,
+    pub takes_receipts: bool,
     pub events: mpsc::Receiver<(LinkId, GuardEvent)>,
     /// Reply bytes so far, and whether that is all, by stream.
     pub replies: Vec<(usize, bool)>,
@@ -76,6 +77,7 @@ impl Worker {
         Self {
             link: dialer.dial_with(LinkId(1), guard.into(), hello, twice, sender),
             twice,
+            takes_receipts: false,
             events,
             replies: vec![],
         }
@@ -110,6 +112,7 @@ impl Worker {
             GuardEvent::Down(StreamId(stream), Down::Reply { sealed, last, .. }) => {
                 self.replies[stream as usize] = (self.replies[stream as usize].0 + sealed.len(), last);
             }
+            GuardEvent::Down(_, Down::Taken { .. }) if self.takes_receipts => {}
             event @ (GuardEvent::Down(..) | GuardEvent::Closed(_)) => {
                 panic!("{event:?}")
             }

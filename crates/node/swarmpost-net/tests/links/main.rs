@@ -6,12 +6,14 @@ mod bad_link;
 mod beats;
 mod controller;
 mod copies;
+mod crowd;
 mod guard;
 mod handshakes;
 mod hostile;
 mod lanes;
 mod peers;
 mod pulses;
+mod watched;
 mod workers;
 
 use std::time::Duration;

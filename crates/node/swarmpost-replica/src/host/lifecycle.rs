@@ -97,6 +97,12 @@ impl Replicas {
         Some(self.data.free_bytes().ok()?.saturating_sub(self.node.settings.reserve_bytes))
     }
 
+    /// Whether the logs take more than the disk has left.
+    pub fn is_half_full(&self) -> bool {
+        let logged = self.groups.values().map(|group| group.log().size_bytes()).sum::<u64>();
+        self.room_bytes().is_none_or(|room| room < logged)
+    }
+
     /// Creates a group whose log begins with `snapshot` at index 1, unless this node has a copy or a tombstone.
     ///
     /// The copy starts as a suspect, so an order that is repeated after a wipe does no harm.

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 
 use swarmpost_base::ShardId;
 use swarmpost_disk::Disk;
-use swarmpost_log::Log;
+use swarmpost_log::{Error, Log, if_readable};
 
 use super::lifecycle::{Found, log_config, look_in_folder};
 use crate::group::Overwritten;
@@ -104,16 +104,20 @@ impl SetAside {
         self.disk.replace(&format!("{SET_ASIDE}/{name}/{PART_MARK}"), note)
     }
 
-    /// That note. Blocks.
+    /// That note, unless it is damaged. Blocks.
     pub fn part_mark(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
-        self.disk.read(&format!("{SET_ASIDE}/{name}/{PART_MARK}"))
+        let (folder, _turn) = (format!("{SET_ASIDE}/{name}"), self.opening.lock());
+        Ok(if_readable(&self.disk, &folder, || self.disk.read(&format!("{folder}/{PART_MARK}")))?.flatten())
     }
 
     /// Notes that the group has all that it wants of this log. Blocks.
-    pub fn mark(&self, name: &str, receipt: &[u8]) -> io::Result<()> {
+    pub fn mark(&self, name: &str, receipt: &[u8]) -> swarmpost_log::Result<()> {
         let path = format!("{SET_ASIDE}/{name}/{MARK}");
-        // A full disk may still take an empty file.
-        self.disk.replace(&path, receipt).or_else(|_| self.disk.replace(&path, &[]))
+        match self.disk.replace(&path, receipt).map_err(Error::from) {
+            // It may still take an empty file.
+            Err(Error::Full) => Ok(self.disk.replace(&path, &[])?),
+            result => result,
+        }
     }
 
     /// The receipt in that mark. Blocks.

@@ -51,8 +51,8 @@ fn a_quiet_swarm_sends_fewer_frames() {
     cluster.until("every copy", ms(750), |cluster| {
         (1..=6).all(|id| (0..GROUPS).all(|group| cluster.has_everything(id, ShardId(group))))
     });
-    // With every member pulsing every other, an idle swarm sends 1,210.
-    assert!(idle <= 460 && sending <= 1500, "{idle} frames idle, {sending} sending");
+    // With every member pulsing every other, an idle swarm sends 1,210. Five appends and their answers are a send's floor.
+    assert!(idle <= 450 && sending <= idle + 1010, "{idle} frames idle, {sending} sending");
 }
 
 #[test]
@@ -155,13 +155,18 @@ fn a_fetch_at_a_resting_follower_takes_one_round_trip() {
 
 #[test]
 fn a_fetch_at_the_furthest_follower_finds_what_was_just_saved_and_waits_for_no_pulse() {
+    assert_proof_after_a_save(ms(10), ms(120 + 8));
+    // With no pulse on its way, a headcount shows the entry, and the leader is then asked how that has fared.
+    (0..16).for_each(|step| assert_proof_after_a_save(ms(135 * step), ms(40 + 120 + 8)));
+}
+
+fn assert_proof_after_a_save(phase: Duration, limit: Duration) {
     let (mut cluster, group) = (swarm(), ShardId(0));
-    cluster.run(ms(10));
+    cluster.run(phase);
     let index = cluster.save_many(group, 1, MAIL);
     assert!(cluster.node(6).last_index(group) < Some(index));
     let since = cluster.now;
-    // It asks the leader how the entry has fared, and the leader asks its nearest voters.
-    cluster.until("the proof", ms(40 + 120 + 40 + 8), |cluster| {
+    cluster.until("the proof", limit, |cluster| {
         let applied = cluster.machines[&6].applied[&group];
         let freshness =
             cluster.act(6, |replicas, now| replicas.freshness_since(now, group, applied, since, |_| true));

@@ -98,7 +98,7 @@ async fn bring_up(fleet: &Fleet, plan: &mut Plan<'_>) -> anyhow::Result<()> {
         // Relays are admitted afterwards, since the first ones would be dealt their duties in turn.
         let cards = plan.hosts.iter().flat_map(|host| &host.nodes).filter_map(|node| node.card.clone());
         let cards = cards.filter(|card| card.role != NodeRole::Relay).collect();
-        setup::new_network(cards, fleet.inventory.expect_nodes)?.save(&fleet.folder.dir)?;
+        setup::new_network(cards, fleet.inventory.expect_nodes()?)?.save(&fleet.folder.dir)?;
         fleet
             .output
             .note("Made operator.key and network.toml. Once this has ended, run `swarmpost fleet backup`.");

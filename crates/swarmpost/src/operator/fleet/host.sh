@@ -54,6 +54,9 @@ survey() {
         echo "swarmpost program,$(checksum "$program"),$("$program" --version 2>/dev/null || :),$(level "$program" || :)"
     fi
     list_nodes
+    # A host without these two programs says nothing, and its line is then believed.
+    ip -o address show 2>/dev/null | sed -n 's/^.* inet6\{0,1\} \([0-9a-f.:]*\).*/swarmpost address,\1/p'
+    ss -Hlntu 2>/dev/null | while read -r _ _ _ _ socket _; do echo "swarmpost socket,$socket"; done
     echo "swarmpost machine,$(cat /proc/sys/kernel/random/boot_id)"
 }
 

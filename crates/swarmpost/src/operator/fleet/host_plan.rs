@@ -12,6 +12,7 @@ use swarmpost_node::Config;
 use super::inventory::{Host, PORTS, Work};
 use super::program::{Program, Release};
 use super::survey::{Found, NODES_FOLDER, Runs, Survey};
+use crate::operator::words;
 
 pub const UNIT: &str = include_str!("../../../../../deploy/swarmpost@.service");
 const FIRST_PORT: u16 = 7400;
@@ -93,7 +94,42 @@ impl<'a> HostPlan<'a> {
             }
             (0..wanted).try_for_each(|_| plan.add(role, &mut ports))?;
         }
+        plan.check_address()?;
+        plan.check_ports()?;
         Ok(plan)
+    }
+
+    fn check_address(&self) -> Result<(), String> {
+        let (Host { address, ssh, .. }, own) = (self.host, &self.survey.addresses);
+        // A node that was set up by hand may be behind a gateway.
+        let is_forwarded =
+            |found: &Found| found.config.address.ip() == *address && found.config.listen.is_some();
+        if own.is_empty() || own.contains(address) || self.survey.nodes.iter().any(is_forwarded) {
+            return Ok(());
+        }
+        let own = words::some(own.iter().filter(|ip| !ip.is_loopback()));
+        Err(format!("the machine at {ssh} does not have the address {address}. It has {own}"))
+    }
+
+    fn check_ports(&self) -> Result<(), String> {
+        let bound =
+            |config: &Config| [config.listen.unwrap_or(config.address)].into_iter().chain(config.metrics);
+        let own = Vec::from_iter(self.survey.nodes.iter().flat_map(|found| bound(&found.config)));
+        let is_taken = |wanted: &SocketAddr| {
+            let overlaps =
+                |ip: IpAddr| ip == wanted.ip() || ip.is_unspecified() || wanted.ip().is_unspecified();
+            let mut others = self.survey.sockets.iter().filter(|socket| !own.contains(socket));
+            others.any(|socket| socket.port() == wanted.port() && overlaps(socket.ip()))
+        };
+        let wanted = self.nodes.iter().flat_map(|node| bound(&node.config));
+        match wanted.filter(|wanted| !own.contains(wanted)).find(is_taken) {
+            Some(taken) => Err(format!(
+                "another program on {} listens on port {}. Give the line another `port`",
+                self.host.name,
+                taken.port()
+            )),
+            None => Ok(()),
+        }
     }
 
     pub fn lacks_program(&self) -> bool {

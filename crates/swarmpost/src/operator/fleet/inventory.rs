@@ -17,12 +17,15 @@ use crate::operator::words;
 /// A host's nodes take so many ports at most, and their metrics as many after those.
 pub const PORTS: u16 = 100;
 const NODES_MAX: usize = 40;
+/// How far a network can outgrow the size that it expected.
+const GROWTH_MAX: usize = 4;
 
 pub struct Inventory {
     pub path: PathBuf,
     /// In the file's order.
     pub hosts: Vec<Host>,
-    pub expect_nodes: Option<usize>,
+    /// With its line.
+    expect_nodes: Option<(usize, usize)>,
 }
 
 #[derive(Debug, PartialEq)]
@@ -61,7 +64,7 @@ struct File {
     ssh_user: Option<Spanned<String>>,
     program: Option<PathBuf>,
     metrics: Option<bool>,
-    expect_nodes: Option<usize>,
+    expect_nodes: Option<Spanned<usize>>,
     #[serde(default)]
     site: BTreeMap<Spanned<String>, BTreeMap<Spanned<String>, Line>>,
 }
@@ -106,15 +109,41 @@ impl Inventory {
         self.hosts.iter().find(|host| swarmpost_map::Host::same_name(&host.name, name))
     }
 
+    /// What a new network is to expect. That cannot be changed later, so it must allow for the nodes that are listed.
+    pub fn expect_nodes(&self) -> anyhow::Result<Option<usize>> {
+        let Some((count, line)) = self.expect_nodes else { return Ok(None) };
+        let listed: usize = self.hosts.iter().map(|host| host.wants(NodeRole::Storage)).sum();
+        if listed > GROWTH_MAX * count {
+            let reason = format!(
+                "a network can have {GROWTH_MAX} times `expect_nodes` at most, and {listed} storage nodes are listed"
+            );
+            return Err(mistake(&self.path, Some(line), reason));
+        }
+        Ok(Some(count))
+    }
+
+    /// Each site's name and number of hosts, in the file's order.
+    pub fn sites(&self) -> Vec<(&str, usize)> {
+        let sites = self.hosts.chunk_by(|one, next| one.site == next.site);
+        sites.map(|hosts| (hosts[0].site.as_str(), hosts.len())).collect()
+    }
+
     fn parse(path: &Path, text: &str) -> Result<Self, Mistake> {
         let line_at = |offset: usize| 1 + text.bytes().take(offset).filter(|byte| *byte == b'\n').count();
         let file: File = toml::from_str(text).map_err(|error| {
             let line = error.span().map(|span| line_at(span.start));
             let quoted = line.and_then(|line| text.lines().nth(line - 1)).unwrap_or_default();
-            (line, format!("{}\n    {:.200}", error.message().trim(), quoted.trim()))
+            let reason = hint(quoted, error.message()).unwrap_or(error.message().trim());
+            (line, format!("{reason}\n    {:.200}", quoted.trim()))
         })?;
         if let Some(user) = file.ssh_user.as_ref().filter(|user| !is_destination(user.get_ref())) {
             return Err((Some(line_at(user.span().start)), "that is no user's name".to_owned()));
+        }
+        let expect_nodes = file.expect_nodes.map(|count| (*count.get_ref(), line_at(count.span().start)));
+        if let Some((_, line)) =
+            expect_nodes.filter(|(count, _)| !(1..=swarmpost_map::NODES_MAX).contains(count))
+        {
+            return Err((Some(line), format!("`expect_nodes` is 1 to {}", swarmpost_map::NODES_MAX)));
         }
         let mut hosts = Vec::new();
         for (site, lines) in &file.site {
@@ -147,7 +176,7 @@ impl Inventory {
         hosts.sort_by_key(|host| host.line);
         check_apart(&hosts)?;
         check_enough(&hosts)?;
-        Ok(Self { path: path.to_owned(), hosts, expect_nodes: file.expect_nodes })
+        Ok(Self { path: path.to_owned(), hosts, expect_nodes })
     }
 }
 
@@ -184,6 +213,19 @@ impl Host {
 impl AsRef<Host> for Host {
     fn as_ref(&self) -> &Host {
         self
+    }
+}
+
+/// Plainer words for slips that TOML reads as something else.
+fn hint(line: &str, message: &str) -> Option<&'static str> {
+    let (key, value) = line.split_once('=')?;
+    let is_unknown_host = message.starts_with("unknown field") && value.trim_start().starts_with('{');
+    if is_unknown_host && message.contains("`ssh_user`") {
+        Some("a host's line goes under its site's heading, such as [site.nairobi]")
+    } else if is_unknown_host && key.contains('.') && !key.contains(['"', '\'']) {
+        Some("put a name that has a dot in quotes")
+    } else {
+        message.starts_with("invalid float").then_some("put an address in quotes")
     }
 }
 
@@ -276,9 +318,11 @@ impl TryFrom<String> for Address {
 
     fn try_from(text: String) -> Result<Self, String> {
         let ip = text.trim().parse().ok().map(|ip: IpAddr| ip.to_canonical());
-        ip.filter(|ip| !ip.is_unspecified() && !ip.is_multicast()).map(Self).ok_or(format!(
-            "{text:?} is no machine's IP address. A name to log in by goes in `ssh`, and a port in `port`"
-        ))
+        ip.filter(|ip| !ip.is_unspecified() && !ip.is_multicast() && !ip.is_loopback()).map(Self).ok_or(
+            format!(
+                "{text:?} is no machine's IP address. A name to log in by goes in `ssh`, and a port in `port`"
+            ),
+        )
     }
 }
 
@@ -328,6 +372,9 @@ mod tests {
             (good.replace("gom-read", "NBO-read"), "line 6 has the name nbo-read"),
             (good.replace("gom-read", "gom-store-1"), "duplicate"),
             (good.replace("gom-read", "\"$(reboot)\""), "a host name has"),
+            (good.replace("10.0.2.3", "127.0.0.1"), "no machine's IP address"),
+            (good.replace("\"10.0.2.3\"", "10.0.2.3"), "an address in quotes"),
+            (good.replace("gom-read", "read.goma.example"), "a dot in quotes"),
             (with("public = \"10.0.1.2\""), "line 5 has the address"),
             (with("nodes = 0"), "delete its line"),
             (with("port = 65535"), "`port`"),
@@ -340,6 +387,31 @@ mod tests {
             let (line, reason) = parse(&EXAMPLE.replace(good, &bad)).unwrap_err();
             assert!(line == Some(13) && reason.contains(named), "{bad}: {line:?}: {reason}");
         }
+    }
+
+    #[test]
+    fn a_host_above_every_heading_is_told_where_it_goes() {
+        let (line, reason) = parse(&EXAMPLE.replace("[site.nairobi]", "")).unwrap_err();
+        assert!(line.is_some_and(|line| line < 9) && reason.contains("site's heading"), "{line:?}: {reason}");
+    }
+
+    #[test]
+    fn a_size_that_no_network_has_is_refused() {
+        for count in [0, 6_000_000] {
+            let (line, reason) = parse(&format!("\nexpect_nodes = {count}\n{EXAMPLE}")).unwrap_err();
+            assert_eq!((line, reason.as_str()), (Some(2), "`expect_nodes` is 1 to 25000"));
+        }
+    }
+
+    #[test]
+    fn a_new_network_must_expect_a_quarter_of_its_storage_nodes() {
+        let hosts = EXAMPLE.replace("\"storage\"", "\"storage\", nodes = 10");
+        let expected = |count| {
+            let text = format!("expect_nodes = {count}\n{hosts}");
+            Inventory::parse(Path::new("fleet.toml"), &text).unwrap().expect_nodes()
+        };
+        assert_eq!(expected(15).unwrap(), Some(15));
+        assert!(expected(14).unwrap_err().to_string().starts_with("fleet.toml, line 1: "));
     }
 
     #[test]

@@ -33,7 +33,7 @@ pub enum Command {
     Apply {
         #[command(flatten)]
         hosts: Hosts,
-        /// Go ahead with what cannot be undone: retiring nodes, a new level of the protocol, or an earlier release
+        /// Go ahead with retiring nodes, merging sites, a new level of the protocol, or an earlier release
         #[arg(long)]
         yes: bool,
         #[command(flatten)]

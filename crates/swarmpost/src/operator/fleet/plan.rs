@@ -30,6 +30,9 @@ pub struct Plan<'a> {
     pub leavers: Vec<Leaver>,
     /// The hosts that the roster has in another site, or in none.
     pub moved: Vec<&'a Host>,
+    /// Each site that would become part of another, with its first host. A lost heading does that.
+    pub merged: BTreeMap<String, &'a Host>,
+    pub sites: Vec<(&'a str, usize)>,
 }
 
 /// A node on the roster that the inventory does not have.
@@ -53,7 +56,8 @@ impl<'a> Plan<'a> {
         }
         let session = match Operator::exists(&fleet.folder.dir) {
             true => Some(fleet.folder.open_unasked(fleet.output)?),
-            false => None,
+            // Refused now, before any host is changed.
+            false => fleet.inventory.expect_nodes().map(|_| None)?,
         };
         let mut plan = Self {
             hosts: Vec::new(),
@@ -62,6 +66,8 @@ impl<'a> Plan<'a> {
             roster: Roster::default(),
             leavers: Vec::new(),
             moved: Vec::new(),
+            merged: BTreeMap::new(),
+            sites: fleet.inventory.sites(),
         };
         plan.recall_roster()?;
         let surveys = fleet.ssh.each(fleet.hosts(), async |host| Survey::of(host, fleet.ssh).await).await?;
@@ -73,6 +79,7 @@ impl<'a> Plan<'a> {
                 asked => asked?,
             }
         }
+        plan.find_merged(fleet);
         plan.find_moved(fleet);
         for (host, survey) in fleet.hosts().zip(surveys) {
             let planned = HostPlan::new(host, programs[&host.program].clone(), survey, &plan.roster);
@@ -165,6 +172,19 @@ impl<'a> Plan<'a> {
             }
         }
         Ok(())
+    }
+
+    fn find_merged(&mut self, fleet: &'a Fleet) {
+        let named = self.roster.hosts_by_name();
+        let listed =
+            BTreeSet::from_iter(self.sites.iter().filter_map(|(name, _)| self.roster.site_named(name)));
+        for host in fleet.hosts().filter(|host| self.roster.site_named(&host.site).is_some()) {
+            let was = named.get(&host.name.to_ascii_lowercase()).and_then(|&id| self.roster.site_of_host(id));
+            let gone = self.roster.sites().find(|(site, _)| Some(*site) == was && !listed.contains(site));
+            if let Some((_, name)) = gone {
+                self.merged.entry(name.to_string()).or_insert(host);
+            }
+        }
     }
 
     /// The roster then has them where they are to be, so that their cards can be judged.

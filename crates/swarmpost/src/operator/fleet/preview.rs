@@ -34,13 +34,22 @@ impl Plan<'_> {
             output.result("change", &fields, format!("{host:<width$}  {text}"))?;
         }
         let is_new = self.session.is_none();
+        // A lost heading puts its hosts into the site above, and only this shows it.
+        let sites = self.sites.iter().map(|(site, hosts)| format!("{hosts} in {site}"));
+        let sites = Vec::from_iter(sites).join(", ");
         let summary = match lines.len() {
             0 => "No host needs a change.".to_owned(),
-            hosts if is_new => format!("This creates a new network on {}.", words::count(hosts, "host")),
-            hosts => format!("This changes {}.", words::count(hosts, "host")),
+            hosts if is_new => {
+                format!("This creates a new network on {}: {sites}.", words::count(hosts, "host"))
+            }
+            hosts => format!(
+                "This changes {}. The fleet then has these hosts: {sites}.",
+                words::count(hosts, "host")
+            ),
         };
-        let fields =
-            json!({ "hosts": lines.len(), "new_network": is_new, "needs_yes": !self.warnings().is_empty() });
+        let sites =
+            Vec::from_iter(self.sites.iter().map(|(site, hosts)| json!({ "site": site, "hosts": hosts })));
+        let fields = json!({ "hosts": lines.len(), "sites": sites, "new_network": is_new, "needs_yes": !self.warnings().is_empty() });
         output.result("plan", &fields, summary)?;
         if !is_new && self.status.is_none() {
             output.note("The directory cannot answer this program now, so the plan goes by the last map that this folder has seen.");
@@ -48,7 +57,7 @@ impl Plan<'_> {
         Ok(!lines.is_empty())
     }
 
-    /// What cannot be undone.
+    /// What cannot be undone, or is costly and probably a slip.
     pub fn warnings(&self) -> Vec<String> {
         let mut warnings = Vec::new();
         let retiring = Vec::from_iter(self.leavers.iter().filter(|leaver| !leaver.has_begun));
@@ -56,6 +65,12 @@ impl Plan<'_> {
             let nodes =
                 words::some(retiring.iter().map(|leaver| format!("{} on {}", leaver.node, leaver.host)));
             warnings.push(format!("Retiring cannot be undone: {nodes}."));
+        }
+        for (site, host) in &self.merged {
+            warnings.push(format!(
+                "The site {site} has no heading above line {}, so its hosts would count as part of {}.",
+                host.line, host.site
+            ));
         }
         if self.begins_new_level() {
             warnings.push(format!(

@@ -1,5 +1,7 @@
 //! What is on a host now. No command remembers what it did, so each begins with this.
 
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
+
 use anyhow::{Context, bail};
 use data_encoding::BASE64;
 use swarmpost_map::NodeCard;
@@ -21,6 +23,10 @@ pub struct Survey {
     /// The installed program's.
     pub release: Option<Release>,
     pub nodes: Vec<Found>,
+    /// The machine's own. Empty if it cannot tell.
+    pub addresses: Vec<IpAddr>,
+    /// Where any program listens.
+    pub sockets: Vec<SocketAddr>,
 }
 
 /// A node's folder.
@@ -56,6 +62,8 @@ impl Survey {
         for line in lines {
             match Vec::from_iter(line.split(','))[..] {
                 ["machine", id] => survey.machine = id.to_owned(),
+                ["address", ip] => survey.addresses.extend(ip.parse::<IpAddr>()),
+                ["socket", text] => survey.sockets.extend(socket(text)),
                 ["unit", unit] => survey.unit = text(unit),
                 ["staged", checksum] => survey.staged = Some(checksum.to_owned()),
                 ["program", checksum, version, level] => {
@@ -95,6 +103,16 @@ impl Survey {
 
 pub fn text(encoded: &str) -> Option<String> {
     files::decode_text(&BASE64.decode(encoded.as_bytes()).ok()?)
+}
+
+/// As `ss` writes it: `10.0.1.1:22`, `[fe80::1]%eth0:546` or `*:22`.
+fn socket(text: &str) -> Option<SocketAddr> {
+    let (ip, port) = text.rsplit_once(':')?;
+    let ip = match ip.split('%').next()?.trim_matches(['[', ']']) {
+        "*" => Ipv6Addr::UNSPECIFIED.into(),
+        ip => ip.parse::<IpAddr>().ok()?.to_canonical(),
+    };
+    Some(SocketAddr::new(ip, port.parse().ok()?))
 }
 
 /// The name goes back to the host, in a path and in a unit's name.

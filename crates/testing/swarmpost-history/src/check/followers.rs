@@ -14,6 +14,8 @@ const ROUND_TRIPS: f64 = 8.0;
 const QUEUED_BYTES: u64 = 64 * 1024;
 /// So many nodes may die at once.
 const DEATHS_MAX: usize = 2;
+/// After more have died for good, the others have so long to elect leaders and give up their connections to them.
+const TAKEOVER_SECONDS: f64 = 5.0;
 
 /// A text that was acknowledged while a follower had its mailbox's end.
 pub struct Push<'a> {
@@ -101,10 +103,14 @@ fn may_have_expired(run: &Run, acked: f64, due: f64) -> bool {
 /// When faults went beyond the promise: more nodes were down than may be, or something else stood in the way.
 fn outages(history: &History) -> Vec<Stretch> {
     let is_harmless = |fault: &&Fault| ["clock", "join", "leave"].contains(&fault.action.as_str());
-    let is_death =
-        |fault: &Fault| ["restart", "kill", "power-loss", "pause"].contains(&fault.action.as_str());
+    let is_death = |fault: &Fault| {
+        ["restart", "kill", "power-loss", "pause", "destroy"].contains(&fault.action.as_str())
+    };
     let faults = Vec::from_iter(history.faults.iter().filter(|fault| !is_harmless(fault)));
-    let stretch = |fault: &Fault| (fault.start, fault.end.unwrap_or(f64::INFINITY));
+    // The dead that never return are in the way only until the living have found them out.
+    let lasting =
+        |fault: &Fault| if is_death(fault) { fault.start + TAKEOVER_SECONDS } else { f64::INFINITY };
+    let stretch = |fault: &Fault| (fault.start, fault.end.unwrap_or_else(|| lasting(fault)));
     let is_beyond = |fault: &&&Fault| {
         // A node that is back needs a moment before it serves again.
         let holds =

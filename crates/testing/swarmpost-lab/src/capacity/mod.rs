@@ -1,6 +1,7 @@
 //! `capacity` and `versus-nats`: how much one swarm of the shipped binary can do, and at what cost.
 
 pub mod bench;
+pub mod crowd;
 pub mod gauges;
 pub mod load;
 mod nats;

@@ -43,6 +43,10 @@ impl Disk for Faulty<dyn Disk> {
         self.inner.size(path)
     }
 
+    fn change_stamp(&self, path: &str) -> io::Result<u64> {
+        self.inner.change_stamp(path)
+    }
+
     fn birth(&self, path: &str) -> io::Result<u64> {
         self.inner.birth(path)
     }
@@ -81,6 +85,10 @@ impl File for Faulty<dyn File> {
 
     fn size(&self) -> io::Result<u64> {
         self.inner.size()
+    }
+
+    fn change_stamp(&self) -> io::Result<u64> {
+        self.inner.change_stamp()
     }
 
     fn truncate(&self, size: u64) -> io::Result<()> {

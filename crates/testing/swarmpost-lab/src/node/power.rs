@@ -87,6 +87,7 @@ impl TrackedDisk {
     }
 }
 
+/// It gives no change stamps, since its own links to a file would pass for another program's writes.
 impl Disk for TrackedDisk {
     fn open(&self, path: &str) -> io::Result<Arc<dyn File>> {
         let _names = lock(&self.journal);

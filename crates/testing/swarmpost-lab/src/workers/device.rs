@@ -4,8 +4,8 @@ use std::{collections::BTreeSet, rc::Rc, sync::Arc};
 
 use anyhow::Result;
 use data_encoding::HEXLOWER;
-use swarmpost_base::{MailboxId, MessageId, WallTime};
-use swarmpost_client::{Client, DiskBudget, Draft, Home, Options, Receive, StoreMode};
+use swarmpost_base::{MailboxId, MessageId, WallTime, system_random};
+use swarmpost_client::{Client, DiskBudget, Draft, Home, Options, Receive, Store, StoreMode, Tx};
 use swarmpost_envelope::{Identity, Packed};
 use swarmpost_history::record;
 use swarmpost_link::Dialer;
@@ -53,23 +53,39 @@ impl Setup {
         }
     }
 
-    fn open(&self, site: &Site, witness: Arc<Witness>, online: bool) -> Result<Client> {
+    fn open(
+        &self,
+        site: &Site,
+        witness: Arc<Witness>,
+        online: bool,
+        fill: impl FnOnce(&Tx) -> Result<()>,
+    ) -> Result<Client> {
         let (clock, wall_at_zero) = (site.context.clock, site.context.brief.start + self.clock_skew);
+        let observer = witness.clone();
         let options = Options {
             receive: self.receive,
             online,
             store_mode: StoreMode::Scratch,
             dialer: self.dialer.clone(),
-            observer: Some(Arc::new(move |event| witness.observe(event))),
+            observer: Some(Arc::new(move |event| observer.observe(event))),
             map: Some(site.map.borrow().clone()),
             map_memo: site.map_memo.clone(),
             wall_clock: Arc::new(move || WallTime(((wall_at_zero + clock.now()) * 1000.0) as u64)),
         };
         let _runtime = self.runtime.enter();
         let client = match &self.storage {
-            Storage::Memory(identity) => Client::in_memory(identity.clone(), &site.invite, options)?,
-            Storage::Files(home) => Client::open(home, options)?,
+            Storage::Memory(identity) => {
+                // An engine that is running would fetch each group that it is given, even if told to fetch nothing.
+                let store = Store::in_memory(identity.clone(), &site.invite, &mut system_random())?;
+                store.write((options.wall_clock)(), fill)?;
+                Client::on_store(store, identity.clone(), options)?
+            }
+            Storage::Files(home) => {
+                let client = Client::open(home, options)?;
+                client.write(fill).map(|()| client)?
+            }
         };
+        witness.follow(client.changes());
         // The checker expects every file, and to these devices most senders are strangers.
         client.write(|tx| tx.set_disk_budget(DiskBudget { bytes: u64::MAX, stranger_bytes: u64::MAX }))?;
         Ok(client)
@@ -77,10 +93,16 @@ impl Setup {
 }
 
 impl Device {
-    pub fn open(site: Rc<Site>, name: String, setup: &Setup, online: bool) -> Result<Self> {
+    /// Opens it offline, on a store that `fill` has prepared.
+    pub fn open(
+        site: Rc<Site>,
+        name: String,
+        setup: &Setup,
+        fill: impl FnOnce(&Tx) -> Result<()>,
+    ) -> Result<Self> {
         let random = site.context.plan.seed.random(&name, 0);
         let witness = Arc::new(Witness::new(name, site.feed.clone(), site.context.clock, random));
-        Ok(Self { client: setup.open(&site, witness.clone(), online)?, witness, site, written: 0 })
+        Ok(Self { client: setup.open(&site, witness.clone(), false, fill)?, witness, site, written: 0 })
     }
 
     /// Drops the client without warning, and opens it again from its files.
@@ -89,25 +111,7 @@ impl Device {
         drop(client);
         // Its links end when their tasks are next scheduled.
         tokio::task::yield_now().await;
-        Ok(Self { client: setup.open(&site, witness.clone(), online)?, witness, site, written })
-    }
-
-    /// Makes a contact of everyone who writes to `worker`.
-    pub fn add_contacts(&self, worker: usize) -> Result<()> {
-        let (site, plan) = (&self.site, &self.site.context.plan);
-        let earlier = site.correspondence.backlog_senders(plan, Mailbox::Worker(worker));
-        let senders = BTreeSet::from_iter(site.correspondence.senders[worker].iter().chain(&earlier));
-        Ok(self.client.write(|tx| {
-            senders.into_iter().try_for_each(|&sender| {
-                // A real device would have put them on its list long before the measured time.
-                let address = plan.population.identity(sender).address();
-                swarmpost_client::social::testing::add_unlisted_contact(
-                    tx,
-                    format!("contact {sender}"),
-                    &address,
-                )
-            })
-        })?)
+        Ok(Self { client: setup.open(&site, witness.clone(), online, |_| Ok(()))?, witness, site, written })
     }
 
     /// Queues a message that fell due at `due`, or that will when the client is next online.
@@ -142,8 +146,27 @@ impl Device {
             }
             None => self.site.feed.problem(format!("{}'s final drain is stuck", self.witness.name())),
         }
-        self.witness.deliver_echoes();
+        // No step runs during a read of the store.
+        let deliver = |_: &Tx| {
+            self.witness.deliver_echoes();
+            anyhow::Ok(())
+        };
+        if let Err(error) = self.client.read(deliver) {
+            self.site.feed.problem(format!("{}'s store failed: {error}", self.witness.name()));
+        }
     }
+}
+
+/// Makes a contact of everyone who writes to `worker`.
+pub fn add_contacts(tx: &Tx, site: &Site, worker: usize) -> Result<()> {
+    let plan = &site.context.plan;
+    let earlier = site.correspondence.backlog_senders(plan, Mailbox::Worker(worker));
+    for &sender in BTreeSet::from_iter(site.correspondence.senders[worker].iter().chain(&earlier)) {
+        // A real device would have put them on its list long before the measured time.
+        let address = plan.population.identity(sender).address();
+        swarmpost_client::social::testing::add_unlisted_contact(tx, format!("contact {sender}"), &address)?;
+    }
+    Ok(())
 }
 
 /// The history's line for a message that is first sent `now`. `bytes` is the size of what the worker handed over.
@@ -183,11 +206,10 @@ pub async fn read_afresh(site: &Rc<Site>, mailbox: Mailbox) -> Result<()> {
         }
         Mailbox::Group(group) => (format!("fresh-g{group}"), plan.population.founder(group)),
     };
-    let device = Device::open(site.clone(), name, &Setup::plain(identity), false)?;
-    match mailbox {
-        Mailbox::Worker(worker) => device.add_contacts(worker)?,
-        Mailbox::Group(group) => site.groups.hand_over(&device.client, &[group], &[])?,
-    }
+    let device = Device::open(site.clone(), name, &Setup::plain(identity.clone()), |tx| match mailbox {
+        Mailbox::Worker(worker) => add_contacts(tx, site, worker),
+        Mailbox::Group(group) => site.groups.hand_over(tx, &identity, &[group], &[]),
+    })?;
     device.client.set_online(true);
     device.drain().await;
     Ok(())

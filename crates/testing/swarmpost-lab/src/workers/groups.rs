@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use swarmpost_base::{MailboxId, SigningKey, system_random};
-use swarmpost_client::Client;
+use swarmpost_client::Tx;
 use swarmpost_client::social::testing::name_hash;
 use swarmpost_envelope::{Address, Identity};
 use swarmpost_group::account::{AccountRecord, AccountState, Claim, Fact, Use};
@@ -70,7 +70,7 @@ pub async fn found(depot: &Depot, people: &Population, groups: impl Iterator<Ite
 }
 
 /// The group after one more record, with the key that uploads that.
-fn next(group: &Group, founder: &Identity, wishes: Vec<Wish>) -> Result<(Group, SigningKey)> {
+pub(super) fn next(group: &Group, founder: &Identity, wishes: Vec<Wish>) -> Result<(Group, SigningKey)> {
     let made_at = group.held.id().number;
     let intents = Vec::from_iter(wishes.into_iter().map(|wish| Intent { id: rand::random(), made_at, wish }));
     // Only all-staff is for announcements, and its registrar gives it no roll.
@@ -214,44 +214,43 @@ impl Groups {
     /// finds their lock and the book among the `others`.
     pub fn hand_over(
         &self,
-        client: &Client,
+        tx: &Tx,
+        member: &Identity,
         groups: &[usize],
         others: &[(MailboxId, &Fetched)],
     ) -> Result<()> {
-        let (list, lists) = self.list(client.identity(), groups);
+        let (list, lists) = self.list(member, groups);
         if lists.is_empty() {
             return Ok(());
         }
         let no_lock = Held::default();
         let listed = lists.last().map(|held| (list.mailbox(), held));
         let records = groups.iter().map(|&group| self.get(group)).map(|group| (group.mailbox, &group.held));
-        let records = records.chain(listed).chain([(client.identity().mailbox(), &no_lock)]);
+        let records = records.chain(listed).chain([(member.mailbox(), &no_lock)]);
         let mut records = HashMap::<_, _>::from_iter(records.map(|(mailbox, held)| (mailbox, (held, None))));
         records.extend(others.iter().map(|&(mailbox, (held, keeping))| (mailbox, (held, *keeping))));
-        client.write(|tx| {
-            tx.groups().read_list_again()?;
-            while let names = tx.jobs().tasks(0)?
-                && !names.is_empty()
-            {
-                for (name, _) in names {
-                    let Some(task) = tx.jobs().task(name)? else { continue };
-                    match (&task.request.op, records.get(&task.request.mailbox)) {
-                        (Op::GetRecord(known), Some((held, keeping))) => {
-                            let pages = held.pages(known, held.id().number).with_keeping(*keeping);
-                            tx.jobs().take_record(&task, pages.collect())?;
-                        }
-                        // It renews a lease that began a moment ago.
-                        (Op::PutRecord(put), Some((held, _))) if put.record.id() == held.id() => {
-                            tx.jobs().take_reply(&task, &Reply::RecordPut)?;
-                        }
-                        _ => bail!("a device that was handed its groups has more to do: {name:?}"),
+        tx.groups().read_list_again()?;
+        while let names = tx.jobs().tasks(0)?
+            && !names.is_empty()
+        {
+            for (name, _) in names {
+                let Some(task) = tx.jobs().task(name)? else { continue };
+                match (&task.request.op, records.get(&task.request.mailbox)) {
+                    (Op::GetRecord(known), Some((held, keeping))) => {
+                        let pages = held.pages(known, held.id().number).with_keeping(*keeping);
+                        tx.jobs().take_record(&task, pages.collect())?;
                     }
+                    // It renews a lease that began a moment ago.
+                    (Op::PutRecord(put), Some((held, _))) if put.record.id() == held.id() => {
+                        tx.jobs().take_reply(&task, &Reply::RecordPut)?;
+                    }
+                    _ => bail!("a device that was handed its groups has more to do: {name:?}"),
                 }
             }
-            let read = tx.incoming().mailboxes()?.iter().filter(|mailbox| mailbox.shared).count();
-            ensure!(read == groups.len(), "a device reads {read} of its {} groups", groups.len());
-            Ok(())
-        })
+        }
+        let read = tx.incoming().mailboxes()?.iter().filter(|mailbox| mailbox.shared).count();
+        ensure!(read == groups.len(), "a device reads {read} of its {} groups", groups.len());
+        Ok(())
     }
 
     /// A member's list, with its records in turn. They come out the same every time.

@@ -1,14 +1,14 @@
 //! An organisation, set up with no mail: the book and every worker's lock are put in the swarms as a registrar leaves
 //! them, and each device then finds its organisation as one that is restored from its phrase does.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use swarmpost_base::{MailboxId, SigningKey};
 use swarmpost_client::social::{ColleagueState, Enrolment, testing};
-use swarmpost_client::{Client, Identity};
+use swarmpost_client::{Client, Identity, Tx};
 use swarmpost_group::{Group, Secret};
 use swarmpost_staff::{Details, Entry, Holder, Registry, TeamMark, Teams};
 use swarmpost_wire::held::Held;
@@ -22,7 +22,7 @@ use super::witness::STALL_SECONDS;
 use crate::plan::{Bystander, Population};
 use crate::scenario::Role;
 
-/// So many rows fit one record of the book.
+/// About so many rows fit one record of the book.
 const ROWS_AT_ONCE: usize = 48;
 /// When everybody enrolled, in seconds since 1970.
 const ENROLLED_AT: u64 = 1_700_000_000;
@@ -76,28 +76,24 @@ impl Staff {
 
     /// The book, as every client knows it at the start.
     pub fn known_book(&self) -> (MailboxId, Known) {
-        (self.mailbox, Known { id: self.book.0.id(), shelves: Shelves::ALL })
+        (self.mailbox, Known { id: self.book.0.id(), shelves: swarmpost_staff::log::SHELVES })
     }
 
     /// Gives a worker's client its lock, the book and its groups.
-    pub fn hand_over(
-        &self,
-        client: &Client,
-        people: &Population,
-        worker: usize,
-        groups: &Groups,
-    ) -> Result<()> {
+    pub fn hand_over(&self, tx: &Tx, people: &Population, worker: usize, groups: &Groups) -> Result<()> {
         let is_thin = people.class(worker).thin_of.is_some();
-        client.write(|tx| {
-            if is_thin { testing::forgo_book(tx) } else { Ok(()) }.and_then(|()| tx.check_lock())
-        })?;
+        if is_thin {
+            testing::forgo_book(tx)?;
+        }
+        tx.check_lock()?;
         let (held, keeping) = &self.book;
         let record = held.record().context("the book has no record")?;
         let bare = is_thin.then(|| (Held::default().followed_by(record.clone(), []), *keeping));
         let book = bare.as_ref().unwrap_or(&self.book);
-        let others = [(client.identity().mailbox(), &self.locks[&worker]), (self.mailbox, book)];
-        groups.hand_over(client, &people.workers[worker].groups, &others)?;
-        let enrolment = client.read(|tx| tx.enrolment())?;
+        let me = people.identity(worker);
+        let others = [(me.mailbox(), &self.locks[&worker]), (self.mailbox, book)];
+        groups.hand_over(tx, &me, &people.workers[worker].groups, &others)?;
+        let enrolment = tx.enrolment()?;
         ensure!(
             is_thin || matches!(enrolment, Enrolment::Enrolled { .. }),
             "a worker's enrolment is {enrolment:?}"
@@ -163,13 +159,17 @@ fn write(
     let key = Secret(list.seal_keys().pop().context("the all-staff list has no key")?.1);
     // Each record hashes the shelves that it changes, so it should change few.
     rows.sort_by_cached_key(|entry| registry.place(&entry.id));
-    let before = book.id().number;
-    for some in rows.chunks(ROWS_AT_ONCE) {
-        book = registry.with(&book, &key, 0, some, marks);
+    // A record takes only as many as fit. The rest wait for a later one, as they do in a registrar's queue.
+    while !rows.is_empty() {
+        let (before, waiting) = (book.id().number, rows.len());
+        for some in rows.chunks(ROWS_AT_ONCE) {
+            book = registry.with(&book, &key, 0, some, marks);
+        }
+        let written = registry.key(&book).rows(&book, before).entries;
+        let written = BTreeMap::from_iter(written.iter().map(|it| (&it.id, it)));
+        rows.retain(|entry| written.get(&entry.id).is_none_or(|&it| it.merged(entry) != *it));
+        ensure!(rows.len() < waiting, "some rows did not fit the book");
     }
-    let written =
-        BTreeSet::from_iter(registry.key(&book).rows(&book, before).entries.into_iter().map(|it| it.id));
-    ensure!(rows.iter().all(|entry| written.contains(&entry.id)), "some rows did not fit the book");
     Ok((registry.organisation().book, book, registry.admin().clone()))
 }
 
@@ -188,4 +188,28 @@ fn row(id: String, person: &Identity) -> Entry {
     let details = Details { version: ENROLLED_AT << 32, name, office, has_namesake: false };
     let holder = Holder { enrolled_at: ENROLLED_AT, address: person.address(), moves: Default::default() };
     Entry { id, details, holder: Some(holder), ..Entry::default() }
+}
+
+#[cfg(test)]
+mod tests {
+    use swarmpost_group::Wish;
+
+    use super::*;
+    use crate::plan::Plan;
+    use crate::scenario::Scenario;
+    use crate::workers::groups::next;
+
+    #[test]
+    fn the_whole_fleets_book_has_everybody_with_their_teams() {
+        let scenario = Scenario::parse(include_str!("../../../../../scenarios/fleet-staff.toml")).unwrap();
+        let people = Plan::new(scenario).population;
+        let number = people.all_staff().unwrap();
+        let founder = people.founder(number);
+        let empty = Group::founding(&founder, people.charter(number).nonce, "All staff", true);
+        let (list, _) = next(&empty, &founder, vec![Wish::Add(vec![people.identity(0).address()])]).unwrap();
+        let (_, book, _) = first_book(&people, &list).unwrap();
+        let rows = Registry::of(&people.registrar()).key(&book).rows(&book, 0);
+        assert_eq!(rows.entries.len(), 60_000 + 41);
+        assert_eq!(rows.teams.values().map(|(_, marks)| marks.len()).sum::<usize>(), 20_000 * 15);
+    }
 }

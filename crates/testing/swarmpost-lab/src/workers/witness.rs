@@ -15,7 +15,10 @@ use swarmpost_history::{
     record::{self, FetchResult, SendResult},
 };
 use swarmpost_map::Duty;
-use tokio::{sync::Notify, time::timeout};
+use tokio::{
+    sync::{Notify, watch},
+    time::timeout,
+};
 
 use super::echoes::{Echo, Echoes};
 use crate::{
@@ -92,6 +95,11 @@ impl Witness {
         lock(&self.seen).echoes.expect(id);
     }
 
+    /// Must come before the client reads.
+    pub fn follow(&self, changes: watch::Receiver<()>) {
+        lock(&self.seen).echoes.follow(changes);
+    }
+
     pub fn came_online(&self, now: f64) {
         let mut seen = lock(&self.seen);
         seen.ended.clear();
@@ -164,7 +172,8 @@ impl Witness {
     }
 
     pub fn observe(self: &Arc<Self>, event: &Event) {
-        let (now, client, mut seen) = (self.clock.now(), self.name.clone(), lock(&self.seen));
+        // Times are read under the lock, so that they are in the order of the lines.
+        let (mut seen, now, client) = (lock(&self.seen), self.clock.now(), self.name.clone());
         let record = match *event {
             Event::Shown { mailbox, id, .. } | Event::Legible { mailbox, id, .. } => {
                 let line =
@@ -194,10 +203,16 @@ impl Witness {
                 record
             }
             Event::Page(ref page) => {
-                if seen.echoes.pass(page) {
-                    // By then the client has told of all that it delivered with this page.
+                if let Some(end_of_step) = seen.echoes.pass(page) {
                     let witness = self.clone();
-                    tokio::spawn(async move { witness.deliver_echoes() });
+                    tokio::spawn(async move {
+                        end_of_step.await;
+                        let seen = &mut lock(&witness.seen);
+                        // Otherwise a later page has come, and has a task of its own.
+                        if !seen.echoes.is_in_mid_step() {
+                            witness.write_echoes(seen);
+                        }
+                    });
                 }
                 seen.ended.extend(page.end.then_some(page.mailbox));
                 Record::Fetch(self.page_line(page, now, seen.drain_from))
@@ -235,9 +250,13 @@ impl Witness {
         self.progress.notify_one();
     }
 
-    /// Writes the deliveries of the client's own posts that its cursors have passed.
+    /// Writes the deliveries of the client's own posts that its cursors have passed. The client must be between steps.
     pub fn deliver_echoes(&self) {
-        let (echoes, now) = (lock(&self.seen).echoes.rest(), self.clock.now());
+        self.write_echoes(&mut lock(&self.seen));
+    }
+
+    fn write_echoes(&self, seen: &mut Seen) {
+        let (echoes, now) = (seen.echoes.rest(), self.clock.now());
         echoes.into_iter().for_each(|echo| self.feed.record(&self.delivery(echo, now)));
     }
 

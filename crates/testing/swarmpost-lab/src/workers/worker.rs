@@ -15,8 +15,8 @@ use tokio::{
 
 use super::{
     Countdown, Site,
-    device::{Device, Setup, Storage},
-    mime::Mime,
+    device::{Device, Setup, Storage, add_contacts},
+    mime::{Changes, Mime},
     witness::{Pending, STALL_SECONDS, Witness, hex},
 };
 use crate::{
@@ -48,7 +48,7 @@ pub struct Worker {
 enum Miming {
     No,
     Asleep(Box<Mime>),
-    Awake(JoinHandle<()>, watch::Receiver<bool>),
+    Awake(JoinHandle<()>, watch::Receiver<bool>, Changes),
 }
 
 enum Step {
@@ -116,17 +116,24 @@ impl Worker {
             clock_skew: class.clock_skew.draw(random),
             runtime: site.threads.of(class).clone(),
         };
-        let mimed =
-            class.mimes.then(|| std::mem::replace(&mut setup.receive, swarmpost_client::Receive::Manual));
-        let device = Device::open(site.clone(), name, &setup, false)?;
-        device.add_contacts(index)?;
-        match &site.staff {
-            Some(staff) => staff.hand_over(&device.client, &plan.population, index, &site.groups)?,
-            None => site.groups.hand_over(&device.client, &plan.population.workers[index].groups, &[])?,
-        }
+        let mimed = class.mimes.then(|| {
+            let (borrowing, borrowers) = setup.dialer.borrowing();
+            let dialer = std::mem::replace(&mut setup.dialer, borrowing);
+            (std::mem::replace(&mut setup.receive, swarmpost_client::Receive::Manual), (dialer, borrowers))
+        });
+        let device = Device::open(site.clone(), name, &setup, |tx| {
+            add_contacts(tx, &site, index)?;
+            let people = &plan.population;
+            match &site.staff {
+                Some(staff) => staff.hand_over(tx, people, index, &site.groups),
+                None => {
+                    site.groups.hand_over(tx, &people.identity(index), &people.workers[index].groups, &[])
+                }
+            }
+        })?;
         let miming = match mimed {
-            Some(swarmpost_client::Receive::Poll(gap)) => Miming::Asleep(
-                Mime::new(site.clone(), index, &device.client, setup.dialer.clone(), gap)?.into(),
+            Some((swarmpost_client::Receive::Poll(gap), links)) => Miming::Asleep(
+                Mime::new(site.clone(), index, &device.client, links, gap, !sends.is_empty())?.into(),
             ),
             _ => Miming::No,
         };
@@ -168,7 +175,7 @@ impl Worker {
         if self.spell.is_none() {
             self.come_online();
         }
-        self.end_miming().await;
+        self.await_mime().await;
         self.catch_up().await?;
         caught_up.arrive_and_wait().await;
 
@@ -187,6 +194,9 @@ impl Worker {
         witness.give_up_on_outbox();
         flushed.arrive_and_wait().await;
         self.end_spell();
+        if let Miming::Awake(task, ..) = &self.miming {
+            task.abort();
+        }
         Ok(self)
     }
 
@@ -248,6 +258,9 @@ impl Worker {
                 self.link.set_plugged(online);
             }
             Step::Send(send) => {
+                if let (Miming::Awake(.., changes), Mailbox::Group(_)) = (&self.miming, send.to) {
+                    changes.hand_over(&self.device.client)?;
+                }
                 self.device.send(&send, online.then_some(due))?;
                 if matches!(self.miming, Miming::Awake(..)) {
                     self.device.client.set_online(true);
@@ -288,8 +301,8 @@ impl Worker {
         self.device.witness.came_online(start);
         self.link.set_plugged(true);
         if let Miming::Asleep(mime) = std::mem::replace(&mut self.miming, Miming::No) {
-            let idleness = mime.idleness();
-            self.miming = Miming::Awake(spawn_local(mime.run()), idleness);
+            let (idleness, changes) = (mime.idleness(), mime.changes());
+            self.miming = Miming::Awake(spawn_local(mime.run()), idleness, changes);
             return self.device.client.set_online(self.device.witness.unacknowledged() > 0);
         }
         self.device.client.set_online(true);
@@ -300,13 +313,12 @@ impl Worker {
         }
     }
 
-    async fn end_miming(&mut self) {
-        let Miming::Awake(task, idleness) = &mut self.miming else { return };
+    async fn await_mime(&mut self) {
+        let Miming::Awake(_, idleness, _) = &mut self.miming else { return };
         let idle = timeout(Duration::from_secs_f64(STALL_SECONDS), idleness.wait_for(|is_idle| *is_idle));
         if !idle.await.is_ok_and(|idle| idle.is_ok()) {
             self.site.feed.problem(format!("{}'s mime is stuck", self.device.witness.name()));
         }
-        task.abort();
     }
 
     fn end_spell(&mut self) {

@@ -95,6 +95,36 @@ fn a_power_cut_of_every_node_needs_no_command() {
     }
 }
 
+/// One of the three has lost its disk, so both the others are needed.
+#[test]
+fn a_directory_node_that_starts_on_a_failing_disk_is_a_witness_once_that_works() {
+    let (mut world, mailbox, members) = swarm::<5>();
+    let (all, directory) = (everyone(&world), world.nodes(NodeRole::Directory));
+    cut_all_power(&mut world);
+    world.wipe(directory[0]);
+    world.fail_disk(directory[1], true);
+    each(&mut world, &all, World::start);
+    world.run(seconds(3));
+    world.fail_disk(directory[1], false);
+    assert_serves(&mut world, &mailbox, &members);
+}
+
+#[test]
+fn a_record_of_progress_in_a_bad_sector_is_written_anew() {
+    let (mut world, mailbox, members) = swarm::<5>();
+    let (all, directory) = (everyone(&world), world.nodes(NodeRole::Directory));
+    cut_all_power(&mut world);
+    world.disk(directory[0]).break_sector("progress", 0);
+    each(&mut world, &all, World::start);
+    assert_serves(&mut world, &mailbox, &members);
+
+    world.run(seconds(5));
+    cut_all_power(&mut world);
+    world.wipe(directory[1]);
+    each(&mut world, &all, World::start);
+    assert_serves(&mut world, &mailbox, &members);
+}
+
 #[test]
 fn a_directory_that_is_moved_while_the_swarm_runs_is_a_witness_again() {
     let (mut world, mailbox, members) = swarm::<5>();

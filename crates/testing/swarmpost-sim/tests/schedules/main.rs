@@ -5,6 +5,7 @@ mod copies;
 mod custody;
 mod evictions;
 mod floods;
+mod hand_overs;
 mod late_losses;
 mod losses;
 mod moves;

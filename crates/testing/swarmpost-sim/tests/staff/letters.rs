@@ -2,6 +2,7 @@
 
 use swarmpost_client::Event;
 use swarmpost_client::social::Receipt::{self, *};
+use swarmpost_client::social::testing::{backup_of, take_backup};
 
 use super::devices::link;
 use super::*;
@@ -235,4 +236,113 @@ fn a_loss_brings_no_words_back_that_another_device_has_withdrawn() {
     org.write(laptop, hers, "last");
     [laptop, zoe].into_iter().for_each(|it| org.try_sync(it));
     assert_eq!(org.standing(zoe, his), ["last"]);
+}
+
+#[test]
+fn a_lost_file_goes_again_with_the_text_that_another_device_gave_it_and_nothing_else_has_failed() {
+    for is_post in [false, true] {
+        let (mut org, [laptop, zoe]) = Org::of(5020, 1);
+        let (phone, [hers, his]) = (link(&mut org, laptop).unwrap(), org.keys([laptop, zoe], is_post));
+        let swarms = org.world.back_up_swarms();
+        let data = Vec::from_iter((0..20_000).map(|_| rand::RngExt::random::<u8>(org.world.random())));
+        let file =
+            Message { file_name: Some("map.bin".into()), data: data.into(), ..Message::text("the mop") };
+        for message in [Message::text("north"), Message::text("at none"), file.clone()] {
+            org.act(laptop, |tx| tx.post(&hers, message, None));
+        }
+        [laptop, phone].into_iter().for_each(|it| org.try_sync(it));
+        let copies = org.lines(phone, hers);
+        org.act(phone, |tx| tx.withdraw(copies[0].row));
+        org.act(phone, |tx| tx.correct(copies[1].row, "at noon"));
+        org.act(phone, |tx| tx.correct(copies[2].row, "the map"));
+        [phone, laptop].into_iter().for_each(|it| org.try_sync(it));
+        org.lose_all_since(|world| world.restore_swarms(&swarms));
+
+        [laptop, laptop, zoe].into_iter().for_each(|it| org.try_sync(it));
+        assert_eq!(org.standing(zoe, his), ["at noon", "the map"], "{is_post}");
+        let row = org.lines(zoe, his).into_iter().find(|it| it.file.is_some()).unwrap().row;
+        assert_eq!(org.world.look(zoe, |tx| tx.content(row)).data, file.data);
+
+        [phone, phone, laptop, zoe].into_iter().for_each(|it| org.try_sync(it));
+        assert_eq!(org.standing(zoe, his), ["at noon", "the map"], "{is_post}");
+        for device in [laptop, phone] {
+            let lines = org.lines(device, hers);
+            assert!(lines.len() == 6 && lines.iter().all(|it| it.resend.is_none()), "{lines:#?}");
+        }
+    }
+}
+
+#[test]
+fn a_lost_text_arrives_as_another_device_corrected_it_though_that_device_never_returns() {
+    for (is_post, was_read) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (mut org, [laptop, zoe]) = Org::of(5090, 1);
+        let (phone, [hers, his]) = (link(&mut org, laptop).unwrap(), org.keys([laptop, zoe], is_post));
+        let swarms = org.world.back_up_swarms();
+        org.write(laptop, hers, "north");
+        [laptop, phone].into_iter().for_each(|it| org.try_sync(it));
+        let copy = org.lines(phone, hers)[0].row;
+        org.act(phone, |tx| tx.correct(copy, "south"));
+        [phone, laptop].into_iter().chain(was_read.then_some(zoe)).for_each(|it| org.try_sync(it));
+        org.lose_all_since(|world| world.restore_swarms(&swarms));
+
+        [laptop, laptop, zoe].into_iter().for_each(|it| org.try_sync(it));
+        assert_eq!(org.standing(zoe, his), ["south"], "{is_post} {was_read}");
+        let lines = org.lines(laptop, hers);
+        assert!(lines.len() == 2 && lines.iter().all(|it| it.resend.is_none()), "{lines:#?}");
+    }
+}
+
+#[test]
+fn a_lost_file_is_given_up_openly_if_its_correction_has_been_deleted() {
+    let (mut org, [laptop, zoe]) = Org::of(5091, 1);
+    let (phone, [hers, his]) = (link(&mut org, laptop).unwrap(), org.keys([laptop, zoe], false));
+    let swarms = org.world.back_up_swarms();
+    let file =
+        Message { file_name: Some("map.bin".into()), data: vec![7; 99].into(), ..Message::text("the mop") };
+    let row = org.act(laptop, |tx| tx.post(&hers, file, None));
+    [laptop, phone].into_iter().for_each(|it| org.try_sync(it));
+    let copy = org.lines(phone, hers)[0].row;
+    org.act(phone, |tx| tx.correct(copy, "the map"));
+    [phone, laptop].into_iter().for_each(|it| org.try_sync(it));
+    let correction = org.lines(laptop, hers)[1].row;
+    org.act(laptop, |tx| tx.delete(correction));
+    org.lose_all_since(|world| world.restore_swarms(&swarms));
+
+    [laptop, laptop, zoe].into_iter().for_each(|it| org.try_sync(it));
+    assert!(org.lines(zoe, his).is_empty());
+    let line = org.lines(laptop, hers).remove(0);
+    assert!(line.resend.is_some() && !line.may_resend, "{line:#?}");
+    assert!(org.world.command(laptop, |tx| tx.resend_lost(row)).is_err());
+}
+
+/// What a device shows that is restored from a backup, and what its reader does, once it has tried to correct a message
+/// that was withdrawn after that backup.
+fn correct_from_an_older_backup(has_phone: bool) -> [Vec<String>; 2] {
+    let (mut org, [laptop, zoe]) = Org::of(5092, 1);
+    let (phone, [hers, his]) =
+        (has_phone.then(|| link(&mut org, laptop).unwrap()), org.keys([laptop, zoe], false));
+    let row = org.write(laptop, hers, "north");
+    let backup = org.world.command(laptop, backup_of).unwrap();
+    org.act(laptop, |tx| tx.withdraw(row));
+    [laptop, zoe].into_iter().chain(phone).for_each(|it| org.try_sync(it));
+
+    let restored = org.world.restore_from_phrase(laptop);
+    org.world.command(restored, |tx| take_backup(tx, &backup)).unwrap();
+    [restored, restored].into_iter().for_each(|it| org.try_sync(it));
+    let row = org.lines(restored, hers)[0].row;
+    org.world.command(restored, |tx| tx.correct(row, "south")).ok();
+    [restored, zoe, restored].into_iter().for_each(|it| org.try_sync(it));
+    [org.standing(restored, hers), org.standing(zoe, his)]
+}
+
+#[test]
+fn a_restored_device_learns_of_a_later_withdrawal_from_its_copy() {
+    assert!(correct_from_an_older_backup(true).iter().all(Vec::is_empty));
+}
+
+#[test]
+#[should_panic(expected = "N5091")]
+fn open_n5091_an_only_device_that_is_restored_agrees_with_its_reader_on_a_later_withdrawal() {
+    let [hers, his] = correct_from_an_older_backup(false);
+    assert_eq!(hers, his, "N5091");
 }

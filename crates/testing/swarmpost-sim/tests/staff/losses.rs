@@ -295,6 +295,33 @@ fn a_sign_out_outlives_its_swarm_and_a_directory_disk_however_late_its_last_keep
 }
 
 #[test]
+fn a_sign_out_outlives_its_swarm_though_its_keepers_disks_fail_when_they_are_asked() {
+    let (mut org, [owner]) = Org::of(75, 1);
+    let (thief, directory) = (org.seize(owner), org.world.nodes(NodeRole::Directory));
+    assert!(org.sign_out(owner, false));
+    org.world.filter_frames(|_, _, frame| !matches!(frame, PeerFrame::Deposits(_)));
+    org.lose(&org.world.nodes(NodeRole::Storage), &[]);
+    directory.iter().for_each(|node| org.world.fail_disk(*node, true));
+    org.world.heal_network();
+    org.world.run(Duration::from_secs(10));
+    assert!(!org.is_open_now(owner), "a disk that could not be read was taken for an empty one");
+
+    directory.iter().for_each(|node| org.world.fail_disk(*node, false));
+    assert!(!org.can_fetch(thief) && org.can_fetch(owner));
+}
+
+#[test]
+fn deposits_in_a_bad_sector_hold_up_no_lost_shard() {
+    let (mut org, [owner]) = Org::of(75, 1);
+    let (thief, damaged) = (org.seize(owner), org.world.nodes(NodeRole::Directory)[0]);
+    assert!(org.sign_out(owner, false));
+    org.world.run(Duration::from_secs(2));
+    org.world.disk(damaged).break_sector(&format!("deposits/{}", org.shard_of(owner).0), 0);
+    org.lose(&org.world.nodes(NodeRole::Storage), &[]);
+    assert!(!org.can_fetch(thief) && org.can_fetch(owner));
+}
+
+#[test]
 fn a_sign_out_outlives_its_swarm_though_every_directory_node_is_replaced_meanwhile() {
     let (mut org, [owner]) = Org::of(79, 1);
     let (thief, storage) = (org.seize(owner), org.world.nodes(NodeRole::Storage));

@@ -274,3 +274,22 @@ fn a_correction_that_is_saved_after_its_callers_demotion_does_not_count() {
         assert_eq!(org.on_top(amina), [FIRST], "leaves: {leaves}");
     }
 }
+
+#[test]
+fn an_order_that_no_longer_stands_is_not_listed_as_urgent_mail() {
+    let (mut org, [amina]) = Org::of(1290, 1);
+    let listed = |org: &mut Org| {
+        org.visit(amina);
+        let needs = org.world.look(amina, |tx| tx.needs());
+        Vec::from_iter(needs.into_iter().map(|need| (need.count, need.text)))
+    };
+    let only = |text: &str| vec![(1, text.to_owned())];
+
+    org.call_roll();
+    org.order(|tx| tx.safety_calls().correct(1, "Leave by the south road"));
+    assert_eq!(listed(&mut org), only("Leave by the south road"));
+    org.start_another("Stay indoors");
+    assert_eq!(listed(&mut org), only("Stay indoors"));
+    org.order(|tx| tx.safety_calls().close(2));
+    assert_eq!(listed(&mut org), only("Roll call closed: This order no longer stands, and needs no answer."));
+}

@@ -2,7 +2,7 @@
 
 use swarmpost_base::NodeId;
 use swarmpost_client::Event;
-use swarmpost_client::social::testing::book_mailbox;
+use swarmpost_client::social::{ColleagueState, testing::book_mailbox};
 use swarmpost_core::requests as ask;
 use swarmpost_map::Duty;
 use swarmpost_sim::{Profile, Sighted};
@@ -145,7 +145,9 @@ impl Morning {
     fn check_book(&self) {
         let [theirs, true_one] = [self.sleeper, self.org.registrar].map(|device| {
             let all = self.org.world.look(device, |tx| tx.colleagues("", usize::MAX));
-            Vec::from_iter(all.into_iter().map(|it| (it.id, it.state)))
+            // Only the registrar is shown those who have yet to enrol.
+            let shown = all.into_iter().filter(|it| it.state != ColleagueState::Invited);
+            Vec::from_iter(shown.map(|it| (it.id, it.state)))
         });
         assert_eq!(theirs, true_one);
     }
@@ -177,6 +179,22 @@ fn a_waking_takes_one_onion_for_each_mailbox_and_reads_the_book_only_once() {
             );
             morning.check_book();
         }
+    }
+}
+
+#[test]
+fn an_import_that_the_books_log_has_no_room_for_costs_one_more_request() {
+    let mut morning = Morning::new(38);
+    let org = &mut morning.org;
+    org.sheet.extend((1000..1300).map(|place| format!("{place},Colleague {place},Goma,\n")));
+    org.import();
+    for requests_for_book in [2, 1] {
+        let waiting = morning.night(Change::Enrolment);
+        assert_eq!(
+            morning.wake(Program::Sync, waiting),
+            Cost { onions: 8 + requests_for_book, round_trips: 2 }
+        );
+        morning.check_book();
     }
 }
 

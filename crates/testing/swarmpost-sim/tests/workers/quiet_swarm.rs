@@ -53,11 +53,8 @@ fn assert_polls_share_proofs(interval: Duration, polls_min: u64) {
     let before = sum(&world, "member_onions_total");
     let polled = frames_of_20_seconds(&mut world);
     let polls = sum(&world, "member_onions_total") - before;
-    // A headcount takes six frames. So does each member's proof, once a second, however many poll it.
-    assert!(
-        polls >= polls_min && polled <= idle + 18 * 20 * 6,
-        "{polls} polls, {polled} frames, {idle} when idle"
-    );
+    // Members' proofs take 660 to 870 frames, however many poll. A headcount for each of 720 polls would take 4,320.
+    assert!(polls >= polls_min && polled <= idle + 900, "{polls} polls, {polled} frames, {idle} when idle");
 }
 
 #[test]

@@ -121,6 +121,25 @@ fn failovers(seed: u64, profile: Profile, dead: usize) -> Vec<f64> {
     waits
 }
 
+/// The median of [`failovers`] on a satellite link that loses nothing.
+fn usual_failover(dead: usize) -> f64 {
+    let mut waits = failovers(765, Profile { loss: 0.0, ..Profile::GEO }, dead);
+    waits.sort_by(f64::total_cmp);
+    waits[waits.len() / 2]
+}
+
+#[test]
+fn a_second_dead_guard_costs_a_download_on_a_satellite_no_round_trip() {
+    let (one, two) = (usual_failover(1), usual_failover(2));
+    assert!(two < one + 0.6, "{two} s, against {one}");
+}
+
+#[test]
+fn a_stranger_is_asked_as_soon_as_its_handshake_ends_if_all_guards_have_just_died() {
+    let took = usual_failover(3);
+    assert!(took < 4.8, "{took} s");
+}
+
 #[test]
 #[ignore = "it only prints figures"]
 fn how_long_a_failover_takes() {

@@ -87,6 +87,23 @@ fn an_urgent_text_waits_for_no_more_than_a_few_others_though_the_guard_loses_the
 }
 
 #[test]
+fn a_backlogs_claim_that_the_guard_loses_costs_under_a_second() {
+    let [sound, lost] = [false, true].map(|mut loses| {
+        let (mut world, alice, bob, _) = pair(23);
+        world.set_profile(alice, Profile { loss: 0.0, ..Profile::GEO });
+        let own = world.address(alice).0;
+        write(&mut world, bob, own, BACKLOG, &[]);
+        world.filter_onions(alice, move |_, onion| {
+            let is_backlogs = onion.priority == swarmpost_wire::link::Priority::Backlog;
+            !(is_backlogs && onion.claim().is_some() && std::mem::take(&mut loses))
+        });
+        world.set_online(alice, true);
+        wait(&mut world, "everything", MINUTE, |world| delivered(world, alice).len() == BACKLOG)
+    });
+    assert!(lost < sound + SECOND, "{lost:?}, against {sound:?}");
+}
+
+#[test]
 fn a_backlog_that_the_guard_never_gives_out_comes_from_a_member() {
     let (mut world, alice, bob, groups) = pair(21);
     let own = world.address(alice).0;

@@ -13,7 +13,7 @@ use swarmpost_base::limits::REPLY_FRAME_BYTES_MAX;
 use swarmpost_mail::Tx;
 use swarmpost_mail::courier::Stage;
 use swarmpost_map::Duty;
-use swarmpost_wire::courier::SETTLED_BYTES;
+use swarmpost_wire::courier::{CARRIED_ROUTES_MAX, SETTLED_BYTES};
 use swarmpost_wire::link::{Onion, Priority, StreamId};
 
 use super::files::{CarriedFile, PackedFile, PackedOnion, Piece};
@@ -28,8 +28,11 @@ const ROUND_TRIPS_OPEN: f64 = 4.0;
 const OPEN_MAX: usize = 64;
 /// Nothing more is asked while so much waits to be written.
 const UNWRITTEN_BYTES_MAX: usize = 32 << 20;
-/// The first routes go at once, since another courier may have spent them. The later wait for a swarm to mend.
-const ROUTE_WAITS: [u64; 8] = [0, 0, 0, 1, 2, 4, 8, 12];
+/// The seconds before each route. The first go at once, since another courier may have spent them. The later wait for
+/// a swarm to mend.
+const ROUTE_WAITS: [u64; CARRIED_ROUTES_MAX] = [0, 0, 0, 1, 2, 4, 8, 12, 0, 0, 2, 8, 0, 0, 2, 8];
+/// A try gives an onion up before these routes, so that an outage leaves some for when it is over.
+const RESERVES: [u8; 2] = [8, 12];
 
 /// Bytes to append to one of a trip's files.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -93,7 +96,11 @@ impl Job {
     }
 
     fn received(&self) -> u64 {
-        self.frames.iter().map(|frame| frame.len() as u64).sum()
+        bytes_of(&self.frames)
+    }
+
+    fn has_route(&self) -> bool {
+        usize::from(self.route) < self.onion.routes.len()
     }
 }
 
@@ -112,18 +119,20 @@ impl Driver {
         }
         self.unmapped.extend((!done.iter().any(|piece| matches!(piece, Piece::Map(_)))).then_some(file));
         for (place, onion) in (0..).zip(packed.onions) {
+            let (route, is_answered) = earlier_tries(done, place, &onion);
             let job = Job {
                 file,
                 place,
                 onion,
-                route: 0,
+                route,
                 frames: Vec::new(),
                 longest: (0, Vec::new()),
                 is_late: false,
             };
             self.total_bytes += job.bytes();
-            if done.iter().any(|piece| matches!(piece, Piece::Answer { onion, .. } if *onion == place)) {
+            if is_answered || !job.has_route() {
                 self.done_bytes += job.bytes();
+                self.unanswered[file as usize] += u32::from(!is_answered);
             } else {
                 self.waiting.entry(job.onion.stage).or_default().push_back(job);
             }
@@ -265,8 +274,9 @@ impl Driver {
             job.longest = (job.route, frames);
         }
         (job.route, job.is_late) = (job.route + u8::from(unspent_after.is_none()), false);
-        if usize::from(job.route) == job.onion.routes.len() {
+        if !job.has_route() || unspent_after.is_none() && RESERVES.contains(&job.route) {
             self.unanswered[job.file as usize] += 1;
+            self.write(job.file, &Piece::Spent { onion: job.place, routes: job.route });
             return self.end(job);
         }
         let wait = match failure {
@@ -288,6 +298,25 @@ impl Driver {
         self.steps += 1;
         self.pieces.push(Written { file, bytes: piece.to_bytes().into() });
     }
+}
+
+/// How many routes of the onion at a `place` a carried file has given up, and whether it has a whole answer.
+fn earlier_tries(pieces: &[Piece], place: u32, packed: &PackedOnion) -> (u8, bool) {
+    let (mut spent, mut is_answered) = (0, false);
+    for piece in pieces {
+        match piece {
+            Piece::Spent { onion, routes } if *onion == place => spent = *routes,
+            Piece::Answer { onion, frames, .. } if *onion == place => {
+                is_answered |= bytes_of(frames) >= packed.reply_bytes.into()
+            }
+            _ => {}
+        }
+    }
+    (spent, is_answered)
+}
+
+fn bytes_of(frames: &[Bytes]) -> u64 {
+    frames.iter().map(|frame| frame.len() as u64).sum()
 }
 
 fn least_frame_bytes(job: &Job) -> usize {

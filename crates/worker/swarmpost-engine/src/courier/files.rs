@@ -62,6 +62,11 @@ pub(super) enum Piece {
         route: u8,
         frames: Vec<Bytes>,
     },
+    /// So many of an onion's routes have brought no whole answer. Another try goes on with the next.
+    Spent {
+        onion: u32,
+        routes: u8,
+    },
 }
 
 /// What has come back.

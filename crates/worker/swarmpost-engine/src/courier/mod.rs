@@ -80,6 +80,7 @@ impl Engine {
                     Some(None) => has_taken = true,
                     None => is_damaged = true,
                 },
+                Piece::Spent { .. } => {}
                 _ => is_damaged = true,
             }
         }

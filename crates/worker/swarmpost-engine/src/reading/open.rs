@@ -2,7 +2,7 @@
 
 use std::ops;
 
-use swarmpost_base::{MailboxId, Moment};
+use swarmpost_base::{MailboxId, Moment, WallTime};
 use swarmpost_mail::{Digests, Followed, PageSeen, Result, Source, Tx};
 use swarmpost_map::EpochName;
 use swarmpost_wire::mail::{Cursor, Fetch, Marks, Page, Span};
@@ -14,6 +14,8 @@ use crate::requests::Branch;
 
 pub(super) struct Open {
     pub started: Moment,
+    /// The same by the clock that a sleep does not stop.
+    pub asked_at: WallTime,
     /// What is left of the request. The next page must answer it.
     pub fetch: Fetch,
     /// The store's cursor, as far as this stream knows.
@@ -43,6 +45,7 @@ impl Open {
     pub(super) fn new(now: Moment, fetch: Fetch, stored: &Followed, epochs: Vec<EpochName>) -> Self {
         Self {
             started: now,
+            asked_at: stored.at,
             fetch,
             cursor: stored.cursor,
             behind: None,
@@ -96,6 +99,9 @@ impl Open {
         let Some(digests) = tx.incoming().by(source).take_page(&mailbox, page)? else {
             return Ok(false);
         };
+        if page.end {
+            tx.incoming().note_end(&mailbox, self.asked_at)?;
+        }
         passed.push(self.pass(mailbox, page, digests));
         while source == Source::Backlog
             && let Some((page, digests)) = tx.incoming().pass_ahead(&mailbox, self.cursor.number)?

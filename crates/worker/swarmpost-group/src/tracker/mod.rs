@@ -454,10 +454,13 @@ impl Tracker {
     /// Whether there may be posts that cannot be fetched until its swarm has answered: it has yet to open the record, or
     /// to put it back.
     pub fn holds_up_reading(&self) -> bool {
+        self.may_have_mail() && self.reading().is_none() && self.trouble.is_none()
+    }
+
+    /// Whether posts may wait for the worker, whether or not they can be read just now.
+    pub fn may_have_mail(&self) -> bool {
         (matches!(self.standing(), Standing::Member | Standing::Leaving) || self.is_unsure())
-            && self.reading().is_none()
             && self.founding.is_none()
-            && self.trouble.is_none()
     }
 
     /// How many of the worker's changes are not yet in force. Leaving counts until the admins are to be told.

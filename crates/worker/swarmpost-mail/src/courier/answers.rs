@@ -11,7 +11,7 @@ use swarmpost_wire::custody::FIRST_NEW;
 use swarmpost_wire::mail::{Cursor, Page, Refusal, Reply};
 use swarmpost_wire::record::RecordPage;
 
-use super::{Courier, CourierError, Delay, Errand, FileName, Read, STATE, State, TRIPS, Trip};
+use super::{Courier, CourierError, Delay, Errand, FileName, STATE, State, TRIPS, Trip};
 use crate::jobs::TaskName;
 use crate::{Event, Followed, Result};
 
@@ -97,14 +97,10 @@ impl Courier<'_> {
                 }
                 _ => continue,
             };
-            let read = state.mailboxes.entry(*mailbox).or_default();
-            match self.take_mailbox(mailbox, *cursor, answer, unseal, trip.packed_at, read)? {
+            match self.take_mailbox(mailbox, *cursor, answer, unseal, trip.packed_at, &mut state)? {
                 Some(true) => drop(ended.insert(*mailbox)),
                 Some(false) => has_more |= answer.is_whole,
                 None => {}
-            }
-            if Some(trip.packed_at) < state.linked_at {
-                read.complete_to = read.complete_to.max(state.linked_at);
             }
         }
         let has_book = heard.iter().any(|(it, _)| matches!(it, Errand::Record(record) if record.is_book()));
@@ -134,7 +130,7 @@ impl Courier<'_> {
             is_repeat: false,
             is_damaged: false,
             is_map_new: false,
-            delay: self.delay_in(&state)?,
+            delay: self.present_delay()?,
         })
     }
 
@@ -186,7 +182,7 @@ impl Courier<'_> {
         answer: &Answer,
         unseal: Unseal,
         packed_at: WallTime,
-        read: &mut Read,
+        state: &mut State,
     ) -> Result<Option<bool>> {
         let (tx, incoming) = (self.0, self.0.incoming());
         let Some(followed) = self.followed(mailbox)? else { return Ok(None) };
@@ -204,18 +200,18 @@ impl Courier<'_> {
             .find_map(|(it, _)| if let Reply::Page(page) = it { Some(page) } else { None });
         // It may be of another history, and so is taken whole or not at all.
         let is_behind = last.is_some_and(|page| page.next() < followed.cursor.number);
-        let (mut is_end, mut bytes) = (None, 0);
+        let (mut is_end, mut date, mut bytes) = (None, None, 0);
         for (reply, extras) in &replies {
             match reply {
                 Reply::Page(page) if !is_behind => {
-                    let read_at = extras.get(READ_AT).unwrap_or(packed_at);
+                    let read_at = extras.get(READ_AT);
+                    let road = tx.wall() - read_at.unwrap_or_default().max(packed_at);
                     incoming.note_fork(mailbox, extras.get(FIRST_NEW))?;
-                    if incoming.take_page(mailbox, &aged(page, tx.wall() - read_at.max(packed_at)))?.is_none()
-                    {
+                    if incoming.take_page(mailbox, &aged(page, road))?.is_none() {
                         return Ok(None);
                     }
-                    let date = if page.end { Some(read_at) } else { page.saved_at.last().copied() };
-                    (read.complete_to, is_end) = (read.complete_to.max(date), Some(page.end));
+                    date = date.max(if page.end { read_at } else { page.saved_at.last().copied() });
+                    is_end = Some(page.end);
                     bytes += page.items.iter().map(|item| item.body.len() as u64).sum::<u64>();
                 }
                 Reply::Part { id, index, body } => {
@@ -233,11 +229,13 @@ impl Courier<'_> {
                 _ => {}
             }
         }
+        // Only now, since word of a sign-out casts doubt on all that has come with it.
+        date.map_or(Ok(()), |date| incoming.note_collected(mailbox, date, packed_at))?;
         if let Some(is_end) = is_end {
             let files = tx.downloading().wanted()?.into_iter().filter(|file| file.mailbox == *mailbox);
             // Text comes before files, so those count for little.
             let files = files.map(|file| file.bytes_left).sum::<u64>().min(bytes.max(1 << 16));
-            read.bytes = if is_end { bytes + files } else { bytes * GROWTH };
+            state.bytes.insert(*mailbox, if is_end { bytes + files } else { bytes * GROWTH });
         }
         Ok(is_end)
     }
@@ -272,11 +270,12 @@ impl Courier<'_> {
     fn settle(self, state: &mut State) -> Result<()> {
         let tx = self.0;
         if tx.last_sync()? != state.last_sync {
-            let read_at = state.complete_to(&tx.identity().mailbox()).unwrap_or_default().min(tx.wall());
+            let read_at =
+                tx.incoming().complete_to(&tx.identity().mailbox())?.unwrap_or_default().min(tx.wall());
             tx.set_last_sync(*state.last_sync.insert(read_at.max(state.last_sync.unwrap_or_default())))?;
         }
         let (read, queues) = (tx.incoming().mailboxes()?, tx.outgoing().mailboxes()?);
-        state.mailboxes.retain(|mailbox, _| read.iter().any(|it| it.mailbox == *mailbox));
+        state.bytes.retain(|mailbox, _| read.iter().any(|it| it.mailbox == *mailbox));
         state.briefed.retain(|queue, _| queues.contains(queue));
         tx.set_setting(STATE, state)
     }

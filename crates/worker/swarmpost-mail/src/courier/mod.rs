@@ -30,7 +30,7 @@ use crate::{Error, Result, Tx};
 
 /// By name.
 const TRIPS: Table<Trip> = Table::new(Kind::CourierTrip);
-const STATE: Setting<State> = Setting::new("courier");
+const STATE: Setting<State> = Setting::new("state of the courier");
 /// A file that is older than this, or than so many others, no longer opens.
 const TRIP_LIFE: Duration = Duration::from_hours(60 * 24);
 const TRIPS_MAX: usize = 32;
@@ -154,26 +154,18 @@ struct State {
     linked_at: Option<WallTime>,
     /// When a courier last brought a map.
     map_at: Option<WallTime>,
-    mailboxes: BTreeMap<MailboxId, Read>,
+    /// About how much the next read of each mailbox will bring.
+    bytes: BTreeMap<MailboxId, u64>,
     /// The posts whose news has come.
     briefed: BTreeMap<MailboxId, Briefing>,
     /// The names of the files that may come back, oldest first.
     trips: Vec<FileName>,
 }
 
-/// What couriers have brought of one mailbox.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-struct Read {
-    /// All that was saved before this has been taken.
-    complete_to: Option<WallTime>,
-    /// About how much its next read will bring.
-    bytes: u64,
-}
-
 /// How far behind a device is that has had no link since it last used a courier. The field names are JSON's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Delay {
-    /// All mail that was saved for it before this has come, in every mailbox that it reads.
+    /// All mail that was saved for it before this has come, in its own mailbox and in every group.
     pub complete_to: Option<WallTime>,
     /// When the oldest message was written that no swarm has confirmed.
     pub unconfirmed_since: Option<WallTime>,
@@ -233,30 +225,27 @@ impl Courier<'_> {
     pub fn delay(self) -> Result<Option<Delay>> {
         let last_sync = self.0.last_sync()?;
         let state = self.0.setting(STATE)?.filter(|state| state.last_sync == last_sync);
-        state.map(|state| self.delay_in(&state)).transpose()
+        state.map(|_| self.present_delay()).transpose()
     }
 
-    fn delay_in(self, state: &State) -> Result<Delay> {
+    fn present_delay(self) -> Result<Delay> {
         let tx = self.0;
-        let read = tx.incoming().mailboxes()?.into_iter().map(|one| one.mailbox);
-        let dates = read.chain(tx.groups().keyless()?).map(|mailbox| state.complete_to(&mailbox));
+        // A restored device does not know its groups until it has read its list.
+        let mut complete_to = (!tx.groups().is_list_unread()?).then_some(WallTime(u64::MAX));
+        let read = tx.db.mailboxes().reading()?.into_iter().map(|one| one.name);
+        for mailbox in read.chain(tx.groups().with_mail()?).chain([tx.identity().mailbox()]) {
+            complete_to = complete_to.min(tx.incoming().complete_to(&mailbox)?);
+        }
         let oldest = tx.db.outbox().rows(1)?.pop().map_or(Ok(None), |row| tx.intact(row))?;
-        Ok(Delay { complete_to: dates.min().flatten(), unconfirmed_since: oldest.map(|it| it.written_at) })
+        Ok(Delay { complete_to, unconfirmed_since: oldest.map(|it| it.written_at) })
     }
 
     fn state(self) -> Result<State> {
         let (mut state, last_sync) = (self.0.setting(STATE)?.unwrap_or_default(), self.0.last_sync()?);
         if state.last_sync != last_sync {
             (state.last_sync, state.linked_at) = (last_sync, last_sync);
-            state.mailboxes.clear();
+            state.bytes.clear();
         }
         Ok(state)
-    }
-}
-
-impl State {
-    /// A member's time counts before that of the last link, which is by the device's own clock.
-    fn complete_to(&self, mailbox: &MailboxId) -> Option<WallTime> {
-        self.mailboxes.get(mailbox).and_then(|read| read.complete_to).or(self.linked_at)
     }
 }

@@ -42,16 +42,20 @@ impl Courier<'_> {
         let records = self.record_orders(map, RECORDS_MAX)?;
         let own = tx.identity().mailbox();
         // With more groups than reads, they take turns.
-        let mut mailboxes = tx.incoming().mailboxes()?;
-        mailboxes.sort_by_key(|it| {
-            (it.mailbox != own, Some(it.mailbox) != all_staff, state.complete_to(&it.mailbox))
-        });
+        let dated = tx
+            .incoming()
+            .mailboxes()?
+            .into_iter()
+            .map(|it| Ok((tx.incoming().complete_to(&it.mailbox)?, it)));
+        let mut mailboxes = dated.collect::<Result<Vec<_>>>()?;
+        mailboxes.sort_by_key(|(date, it)| (it.mailbox != own, Some(it.mailbox) != all_staff, *date));
         mailboxes.truncate(SHARES.len() - records.len());
-        mailboxes.sort_by_key(|it| {
-            let bytes = state.mailboxes.get(&it.mailbox).map(|read| read.bytes);
+        mailboxes.sort_by_key(|(_, it)| {
+            let bytes = state.bytes.get(&it.mailbox).copied();
             (it.mailbox != own, Reverse(bytes.unwrap_or(it.cursor.number.saturating_mul(POST_BYTES))))
         });
-        let mut orders = mailboxes.into_iter().map(|it| self.read_of(map, it)).collect::<Result<Vec<_>>>()?;
+        let mut orders =
+            mailboxes.into_iter().map(|(_, it)| self.read_of(map, it)).collect::<Result<Vec<_>>>()?;
         orders.extend(records.into_iter().map(|order| (order, Vec::new())));
         let mut raise = |last_place, is_it: &dyn Fn(&Order) -> bool| {
             if let Some(place) =

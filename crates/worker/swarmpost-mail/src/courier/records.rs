@@ -41,9 +41,11 @@ impl RecordErrand {
 
 impl Courier<'_> {
     /// The book is always asked for, since the all-staff list would show only a trip later that it has changed.
+    /// So is the worker's list, which names the groups that their other devices have joined.
     pub(super) fn record_orders(self, map: &Map, most: usize) -> Result<Vec<Order>> {
         let (tx, mut orders) = (self.0, Vec::new());
         tx.staff().read_book_again()?;
+        tx.groups().check_list()?;
         let mut names = Vec::from_iter(tx.jobs().tasks(0)?.into_iter().map(|(name, _)| name));
         names.retain(|name| {
             use TaskName::*;
@@ -62,6 +64,12 @@ impl Courier<'_> {
             if let Some(mailbox) = errand.new_group() {
                 request.op = Op::Fetch(Fetch { record: Some(WHOLE), ..Fetch::default() });
                 extras.set(READS_IN, &map.epochs(map.shard_of(&mailbox)).current());
+            }
+            // If the book's log fell short, asking again would take another trip.
+            if let (TaskName::Book, Op::GetRecord(known) | Op::GetRecordFrom(known, _)) =
+                (name, &mut request.op)
+            {
+                known.shelves = Shelves::ALL;
             }
             orders.push(Order {
                 request,

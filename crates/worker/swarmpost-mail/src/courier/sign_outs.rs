@@ -21,7 +21,7 @@ impl Courier<'_> {
             return Ok(());
         }
         let mut claimed = tx.setting(CLAIMED)?.unwrap_or_default();
-        let since = self.state()?.complete_to(&tx.identity().mailbox()).unwrap_or_default();
+        let since = tx.incoming().complete_to(&tx.identity().mailbox())?.unwrap_or_default();
         claimed.entry(person).or_insert(since);
         tx.set_setting(CLAIMED, &claimed)
     }

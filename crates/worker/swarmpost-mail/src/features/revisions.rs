@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{MessageId, PublicKey, codec};
 use swarmpost_envelope::{Kind, Message, Packed};
-use swarmpost_store::{Body, Meaning, Record};
+use swarmpost_store::{Body, Loss, Meaning, Record};
 
 use super::witness::Witness;
 use crate::letters::hooks::{Feature, FeatureState};
@@ -279,13 +279,40 @@ impl Tx<'_> {
         Ok(Subject { conversation: *conversation, first, label: None }.standing(self)?.is_some())
     }
 
-    /// Whether a lost letter of the worker's no longer stands, and what replaced it cannot follow it from here.
-    pub(crate) fn has_lost_its_revision(&self, record: &Record) -> Result<bool> {
-        let version = Version::of(record.mailbox.0, record);
-        let Some(last) = self.successor(&version)? else { return Ok(false) };
+    /// Whether nothing of one of the worker's letters stands. A correction leaves its message's file.
+    pub(crate) fn is_void(&self, conversation: &PublicKey, record: &Record) -> Result<bool> {
+        let has_file = matches!(
+            record.body,
+            Body::Chat { file_name: Some(_), .. } | Body::FileDeleted { file_name: Some(_), .. }
+        );
+        let last = self.successor(&Version::of(*conversation, record))?;
+        Ok(last.is_some_and(|last| last.is_withdrawal || !has_file))
+    }
+
+    /// Readies a lost letter of the worker's to go again, and returns whether it may. It must not come back without the
+    /// revision that stands in its place.
+    pub(crate) fn prepare_revised(&self, conversation: &PublicKey, record: &Record) -> Result<bool> {
+        let version = Version::of(*conversation, record);
+        let Some(last) = self.successor(&version)? else { return Ok(true) };
         let here = version.0.row(self, last.letter.id)?.map_or(Ok(None), |row| self.intact(row))?;
-        // A copy of another device's letter is in that device's custody.
-        Ok(here.map(|it| it.device) != Some(self.device()?))
+        // A copy of another device's letter is in that device's custody, which may never connect again.
+        Ok(here.map(|it| it.device) == Some(self.device()?)
+            || self.repeat_correction(conversation, record)? && !self.is_void(conversation, record)?)
+    }
+
+    /// Queues the correction that stands in a letter's place again, under its own ID. Returns whether there is one to queue.
+    pub(crate) fn repeat_correction(&self, conversation: &PublicKey, record: &Record) -> Result<bool> {
+        let version @ Version(subject, _) = &Version::of(*conversation, record);
+        let last = self.successor(version)?.filter(|last| !last.is_withdrawal);
+        let Some(row) = last.map_or(Ok(None), |last| subject.row(self, last.letter.id))? else {
+            return Ok(false);
+        };
+        let repeat = || subject.correct(self, &Packed::new(&Message::text(self.entry(row)?.message.text))?);
+        match self.unless_rejected(repeat) {
+            // One damaged version must not hold up the other lost mail.
+            Err(crate::Error::Damaged(_)) => Ok(false),
+            queued => Ok(queued?.is_some()),
+        }
     }
 
     fn successor(&self, Version(subject, own): &Version) -> Result<Option<Revision>> {
@@ -315,6 +342,8 @@ impl Tx<'_> {
         line.revised_by = subject.row(self, last.letter.id)?;
         line.former_text = (!last.is_withdrawal).then(|| text.chars().take(FORMER_CHARACTERS).collect());
         line.file.take_if(|_| last.is_withdrawal || entry.message.file_name.is_none());
+        let is_lost = entry.outgoing && entry.loss == Some(Loss::GivenUp) && !entry.file_deleted;
+        line.may_resend = is_lost && line.file.is_some() && line.revised_by.is_some();
         Ok(())
     }
 

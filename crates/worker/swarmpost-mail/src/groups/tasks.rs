@@ -141,11 +141,11 @@ impl Groups<'_> {
         self.take_pages(key, known, None, pages)
     }
 
-    /// The mailboxes of the groups that the worker is in, and has yet to get the keys of.
-    pub(crate) fn keyless(self) -> Result<Vec<MailboxId>> {
-        let trackers = self.all()?.into_iter().map(|kept| kept.tracker);
-        let keyless = trackers.filter(|tracker| tracker.view.is_none() && tracker.holds_up_reading());
-        Ok(keyless.map(|tracker| tracker.entry.charter.mailbox).collect())
+    /// The mailboxes of the groups that may have mail for the worker, even those that cannot be read just now.
+    pub(crate) fn with_mail(self) -> Result<Vec<MailboxId>> {
+        let open = self.all()?.into_iter().filter(|kept| !kept.is_read_out).map(|kept| kept.tracker);
+        let joined = open.filter(|tracker| tracker.may_have_mail());
+        Ok(joined.map(|tracker| tracker.entry.charter.mailbox).collect())
     }
 
     /// Takes the receipt that came with the answer to an upload.

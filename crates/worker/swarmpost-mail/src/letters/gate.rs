@@ -2,7 +2,7 @@
 
 use swarmpost_base::{MailboxId, MessageId, PublicKey, ShardId, SigningKey, WallTime};
 use swarmpost_envelope::{Address, DeviceKeys, GroupKeys, MailboxKeys, Opened, Tally, Timer};
-use swarmpost_store::{Mailbox, Record};
+use swarmpost_store::{Listed, Mailbox, Record};
 use swarmpost_wire::custody::Stub;
 use swarmpost_wire::mail::{Item, Op};
 use swarmpost_wire::record::{Known, RecordId};
@@ -85,7 +85,10 @@ pub(crate) trait Gate {
     fn is_moving(&self) -> Result<bool>;
 
     /// Readies a lost letter to go again, by queueing whatever must follow it. Returns whether it may go.
-    fn prepare_resend(&self, record: &Record) -> Result<bool>;
+    fn prepare_resend(&self, letter: &Listed) -> Result<bool>;
+
+    /// Whether the worker has taken back or replaced all that a letter says, so that its loss is no failure.
+    fn is_needless(&self, letter: &Listed) -> Result<bool>;
 
     /// The timer that a letter leaves with.
     fn timer_of(&self, row: Row, record: &Record) -> Result<Option<Timer>>;

@@ -54,6 +54,8 @@ pub struct Followed {
     pub record: Option<Known>,
     /// How far it has been read.
     pub cursor: Cursor,
+    /// When all this was looked up.
+    pub at: WallTime,
 }
 
 /// What kind of stream a page came on.
@@ -372,7 +374,8 @@ impl Incoming<'_> {
         let (name, shared, cursor) =
             (mailbox.name, !matches!(mailbox.keys, Keys::Person(_)), cursor_of(mailbox));
         let in_order = matches!(mailbox.keys, Keys::Shared(_)) || self.is_unvouched(&name)?;
-        Ok(found.map(|(key, record)| Followed { mailbox: name, key, shared, in_order, record, cursor }))
+        let at = self.0.wall();
+        Ok(found.map(|(key, record)| Followed { mailbox: name, key, shared, in_order, record, cursor, at }))
     }
 
     pub(crate) fn opening_keys(&self, keys: &Keys) -> Result<Vec<MailboxKeys>> {

@@ -5,6 +5,7 @@
 pub(crate) mod ahead;
 pub(crate) mod asking;
 pub(crate) mod budget;
+pub(crate) mod completeness;
 pub(crate) mod compose;
 pub(crate) mod crowding;
 pub(crate) mod delete;

@@ -7,10 +7,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use swarmpost_base::PublicKey;
+use swarmpost_envelope::unicode::Form;
 use swarmpost_envelope::{Address, AddressError, DeviceKeys, WrittenAddress};
 use swarmpost_group::account::{Claim, Fact, NOBODY, NameHash, Use};
 use swarmpost_store::{Among, Setting};
-use unicode_normalization::UnicodeNormalization;
 
 use super::contacts::{About, Group};
 use crate::social::{InputError, Membership, StaffError};
@@ -424,7 +424,7 @@ fn tidy(name: &str) -> String {
             )
             || matches!(c, '\u{2060}'..='\u{206f}' | '\u{feff}')
     };
-    let visible: String = name.chars().filter(|&c| !is_stray(c)).nfc().collect();
+    let visible = Form::Nfc.of(&name.replace(is_stray, ""));
     visible.split_whitespace().collect::<Vec<_>>().join(" ")
 }
 
@@ -444,7 +444,7 @@ pub(crate) fn is_numbered_from(name: &str, suggestion: &str) -> bool {
 /// What is the same for all names that look alike.
 pub(crate) fn fold(name: &str) -> String {
     let is_shaping = |c: char| matches!(c, '\u{34f}' | '\u{200c}' | '\u{200d}' | '\u{fe00}'..='\u{fe0f}');
-    tidy(&name.chars().filter(|&c| !is_shaping(c)).nfkc().collect::<String>().to_lowercase())
+    tidy(&Form::Nfkc.of(&name.replace(is_shaping, "")).to_lowercase())
 }
 
 /// How a name looks, whatever its alphabet. Some letters look alike only as capitals, and some only when small.
@@ -456,10 +456,11 @@ pub(crate) fn shapes(name: &str) -> [String; 2] {
             || matches!(c, '\u{3164}' | '\u{ffa0}' | '\u{1d159}' | '\u{e0000}'..='\u{e0fff}')
     };
     let shape = |name: &str| {
-        let drawn: String = unicode_security::skeleton(name).filter(|&c| !is_blank(c)).collect();
-        fold(&drawn).replace(' ', "")
+        // `skeleton` decomposes before and after too, but not in the web app's build.
+        let drawn = Form::Nfd.of(&String::from_iter(unicode_security::skeleton(&Form::Nfd.of(name))));
+        fold(&drawn.replace(is_blank, "")).replace(' ', "")
     };
-    [shape(&name.nfkc().collect::<String>()), shape(&fold(name))]
+    [shape(&Form::Nfkc.of(name)), shape(&fold(name))]
 }
 
 #[cfg(test)]

@@ -150,7 +150,7 @@ pub struct Line {
     pub receipt: Option<Receipt>,
     /// Whether to offer [`Tx::acknowledge`].
     pub may_acknowledge: bool,
-    /// Whether to offer [`Tx::resend_lost`], since it has expired.
+    /// Whether to offer [`Tx::resend_lost`], since it has expired, or is a lost file whose text has been corrected.
     pub may_resend: bool,
     /// If it was saved and has been sent again: how far that has come, until it is saved too.
     pub resend: Option<LineState>,

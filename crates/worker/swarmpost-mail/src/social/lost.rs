@@ -12,11 +12,17 @@ impl Tx<'_> {
     /// Sends a message again that was left to its sender after a loss, or has expired. Asking twice sends it once.
     pub fn resend_lost(&self, row: Row) -> Result<()> {
         let entry = self.entry(row)?;
+        let record = self.listed(row)?.record;
+        let is_void = self.is_void(&entry.conversation, &record)?;
         match entry.loss.filter(|_| entry.outgoing) {
-            _ if entry.outgoing && self.is_revised(&entry.conversation, &self.listed(row)?.record)? => {
-                Err(InputError::Superseded.into())
-            }
             Some(Loss::GivenUp) if entry.file_deleted => Err(InputError::LostAndDeleted(row).into()),
+            Some(Loss::GivenUp) if !is_void && self.repeat_correction(&entry.conversation, &record)? => {
+                self.resend(row)
+            }
+            _ if entry.outgoing && self.is_revised(&entry.conversation, &record)? => {
+                let is_going = self.outbox_state(row)?.is_some() && !is_void;
+                if is_going { Ok(()) } else { Err(InputError::Superseded.into()) }
+            }
             Some(Loss::GivenUp) => self.resend(row),
             _ if self.has_expired(&entry)? && self.timers().of(row, entry.id)?.is_none() => {
                 match self.resend(row) {

@@ -6,7 +6,7 @@ use swarmpost_envelope::Address;
 use crate::{Entry, Result, Row, Tx, social};
 
 impl Tx<'_> {
-    /// A conversation's urgent messages that are unread, oldest first. None is a stranger's, has lost its sender's name, or has been revised.
+    /// A conversation's urgent messages that are unread, oldest first. None is a stranger's, has lost its sender's name, or no longer stands.
     pub fn unread_urgent(&self, conversation: &PublicKey) -> Result<Vec<Row>> {
         self.each_unread_urgent(conversation)?.collect()
     }
@@ -25,7 +25,11 @@ impl Tx<'_> {
         let marked =
             if is_strangers { Vec::new() } else { self.db.messages().unread_urgent(conversation)? };
         let sound = move |row| match self.intact(row)? {
-            Some(record) if self.staff().doubts(&record)? || self.is_revised(conversation, &record)? => {
+            Some(record)
+                if self.staff().doubts(&record)?
+                    || self.is_revised(conversation, &record)?
+                    || self.safety_calls().is_past(&record)? =>
+            {
                 Ok(None)
             }
             _ => Ok(Some(row)),

@@ -1,5 +1,6 @@
 // Keeps the app and its mail in the browser, which may otherwise delete both when the device runs short of room.
 
+import { call } from "../api.js";
 import { attempt, find } from "../dom.js";
 import { plural, t, wanted } from "../language.js";
 import { script } from "./calls.js";
@@ -14,7 +15,7 @@ const [notice, installButtons] = [
   ["install", "install-too"].map((id) => find("button", id)),
 ];
 
-let [isKept, hasCodecs] = [false, false];
+let [isKept, hasCodecs, owesAnswer] = [false, false, false];
 /** @type {Record<"quiet" | "unsent", ReturnType<typeof setTimeout> | undefined>} */
 const timers = { quiet: undefined, unsent: undefined };
 
@@ -61,7 +62,8 @@ function after(name, holds, milliseconds, work) {
 }
 
 /** @param {import("../api.js").State} state */
-export function showKeeping({ online, progress }) {
+export function showKeeping({ online, progress, roll_calls }) {
+  owesAnswer = online && roll_calls.some(({ answer }) => answer?.state === "waiting" || answer?.state === "queued");
   const unsent = progress.queued - progress.owed + progress.unknown + progress.refused;
   find("span", "eviction-text").textContent = plural(
     unsent,
@@ -75,6 +77,14 @@ export function showKeeping({ online, progress }) {
   const isQuiet = online && !hasCodecs && !progress.low_data && progress.fetch_bytes_left + unsent === 0;
   after("quiet", isQuiet, QUIET_MILLISECONDS, () => fetchCodecs().catch(() => (timers.quiet = undefined)));
 }
+
+// The core ends with the tab. So an answer leaves now, while the browser asks whether to close it.
+addEventListener("beforeunload", (event) => {
+  // A lock or a wipe has taken the page's own handler away, and must not wait.
+  if (!owesAnswer || !window.onbeforeunload) return;
+  call("SendReplies", { unless_staying: false }).catch(() => {});
+  event.preventDefault();
+});
 
 addEventListener("beforeinstallprompt", (event) => {
   event.preventDefault();

@@ -486,8 +486,15 @@ impl Mux for QuicMux {
         }
         self.was_put_off = false;
         self.next_beat = (!beat.is_zero()).then(|| now + beat);
+        let sent_before = self.connection.stats().udp_tx.datagrams;
         let next = OUTGOING.with_borrow_mut(|bytes| self.send(cx, now, outbox, events, bytes))?;
         port::send_all_beside(&*self.socket, &self.connection, &std::mem::take(&mut self.gathered));
+        // A guard that keeps up saves only packets, so a pass that sent none need not hold back the next.
+        if self.connection.stats().udp_tx.datagrams == sent_before
+            && !self.flight.state().pressure.is_behind()
+        {
+            self.next_beat = None;
+        }
         let pulse_at = self.pulse(cx, now);
         let ping_at = self.ping_at(now);
         let ask_at = self.flight.state().ask_at(rtt);

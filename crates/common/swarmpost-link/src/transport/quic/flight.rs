@@ -32,8 +32,6 @@ const BURST_BEATS: u32 = 3;
 const STEPS_A_WINDOW: u64 = 8;
 const STEP_TIME: Duration = Duration::from_millis(12);
 const STEP_PACKETS_MAX: u64 = 16;
-/// A guard's steps of bulk are so many times as large while it serves a crowd. That saves a quarter of its CPU.
-const CROWD_STEPS: u64 = 3;
 
 const LARGE_WINDOW_BYTES: u64 = 32 * 1024;
 const ASKS_MAX: u8 = 12;
@@ -112,8 +110,7 @@ impl State {
         }
         let bytes = (self.controller.pace().unwrap_or(0.0) * STEP_TIME.as_secs_f64()) as u64;
         let bytes = bytes.min(self.controller.window_bytes() / STEPS_A_WINDOW);
-        let steps = if self.controller.has_more && self.pressure.is_crowd() { CROWD_STEPS } else { 1 };
-        (steps * bytes / self.controller.packet_bytes).clamp(1, STEP_PACKETS_MAX)
+        (bytes / self.controller.packet_bytes).clamp(1, STEP_PACKETS_MAX)
     }
 
     /// When to ask for an acknowledgment, if a large window has had none. One burst of loss can take all of its few, and
@@ -241,27 +238,5 @@ impl Controller for Flight {
 
     fn into_any(self: Box<Self>) -> Box<dyn Any> {
         self
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn in_a_crowd_bulk_leaves_in_larger_steps_but_not_a_push_or_on_a_thin_link() {
-        let steps = |rate, has_more| {
-            let mut state = State::new(Instant::now(), FIRST_PACKET_BYTES);
-            state.controller.start_at(Some(rate), Duration::from_millis(200));
-            state.controller.has_more = has_more;
-            [false, true].map(|is_in_crowd| {
-                state.pressure.set_crowd(is_in_crowd);
-                assert!(state.free_packets(0) > 0);
-                state.step_packets()
-            })
-        };
-        let [calm, crowded] = steps(250_000, true);
-        assert!(crowded >= 3 * calm, "{calm} {crowded}");
-        assert_eq!([steps(250_000, false), steps(8_000, true)], [[calm; 2], [1; 2]]);
     }
 }

@@ -39,6 +39,8 @@ const GUARD_RTT_GUESS: Duration = Duration::from_secs(1);
 /// What a worker may let pass, within 25 ms, before it acknowledges. Each acknowledgment costs a guard more than a packet
 /// of data does, and more would leave a mobile link's window waiting.
 const UNACKNOWLEDGED_PACKETS_MAX: u32 = 4;
+/// The same on a link that begins in a crowd, and then for its life. It saves a waker a quarter of its own packets.
+const CROWD_UNACKNOWLEDGED_PACKETS_MAX: u32 = 9;
 /// Room for a few probes, and no more.
 const PROBE_BUFFER_BYTES: usize = 256;
 const GUARD_WINDOW_BYTES: u32 = 2 << 20;
@@ -69,7 +71,10 @@ pub fn transport(flight: &Flight, end: End) -> TransportConfig {
         End::Worker => (0, WORKER_WINDOW_BYTES, WORKER_WINDOW_BYTES),
     };
     let mut acknowledgments = AckFrequencyConfig::default();
-    acknowledgments.ack_eliciting_threshold(UNACKNOWLEDGED_PACKETS_MAX.into());
+    let is_in_crowd = flight.state().pressure.is_on();
+    let unacknowledged =
+        if is_in_crowd { CROWD_UNACKNOWLEDGED_PACKETS_MAX } else { UNACKNOWLEDGED_PACKETS_MAX };
+    acknowledgments.ack_eliciting_threshold(unacknowledged.into());
     let mut config = TransportConfig::default();
     config
         .congestion_controller_factory(Arc::new(flight.clone()))

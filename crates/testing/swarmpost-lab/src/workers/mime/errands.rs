@@ -6,7 +6,7 @@ use swarmpost_base::{Extras, MailboxId, MessageId, SigningKey};
 use swarmpost_wire::{
     link::Priority,
     mail::{Cursor, Fetch, ItemKind, Op, PartRange, ROUTINE, Reply, Request, Span},
-    record::{Known, RecordId},
+    record::{Known, RecordPage},
 };
 
 /// These three are what a client asks for on a good link.
@@ -31,8 +31,11 @@ pub enum Errand {
     Fetch(Fetching),
     /// The files of a mailbox, each with its count of parts.
     Files(usize, VecDeque<(MessageId, u16)>),
-    Record(MailboxId, Known, Priority),
+    Record(MailboxId, Known, Priority, Vec<RecordPage>),
 }
+
+/// A changed record's pages, with the mailbox and what was known of it.
+pub type Change = (MailboxId, Known, Vec<RecordPage>);
 
 #[derive(Default)]
 pub struct Fetching {
@@ -41,7 +44,7 @@ pub struct Fetching {
     /// The numbers before and after what the newest left out, if this is the request for that.
     gap: Option<(Cursor, u64)>,
     /// What this try has brought.
-    record: Option<(RecordId, bool)>,
+    record: Vec<RecordPage>,
     lowest: Option<u64>,
     highest: Cursor,
     heads: Vec<(MessageId, u16)>,
@@ -64,6 +67,8 @@ pub struct Errands {
     pub new: Vec<Errand>,
     /// Messages that have come whole.
     pub arrived: Vec<(MailboxId, MessageId)>,
+    /// Likewise records.
+    pub changes: Vec<Change>,
 }
 
 impl Errands {
@@ -78,6 +83,10 @@ impl Errands {
                 self.new.push(Errand::Fetch(Fetching { mailbox, is_routine, ..Fetching::default() }));
             }
         }
+    }
+
+    pub fn is_for_group(&self, errand: &Errand) -> bool {
+        matches!(errand, Errand::Fetch(fetching) if self.mailboxes[fetching.mailbox].is_shared)
     }
 
     /// Begins a try. Returns what goes into its onion, and whether any member will do.
@@ -116,7 +125,8 @@ impl Errands {
                     true,
                 )
             }
-            &mut Errand::Record(mailbox, known, priority) => {
+            &mut Errand::Record(mailbox, known, priority, ref mut pages) => {
+                pages.clear();
                 (Request { mailbox, op: Op::GetRecord(known) }, extras, None, priority, true)
             }
         }
@@ -126,10 +136,9 @@ impl Errands {
         let until = |is_last| if is_last { Heard::Last } else { Heard::More };
         match (errand, reply) {
             (Errand::Fetch(fetching), Reply::Record(page)) => {
-                let key = self.mailboxes[fetching.mailbox].key.public();
-                let new = page.record.as_ref().map(|it| (it.id(), it.record.reader != key));
-                fetching.record = fetching.record.or(new);
-                if page.end { self.take_record(fetching) } else { Heard::More }
+                let is_last = page.end;
+                fetching.record.push(*page);
+                if is_last { self.take_record(fetching) } else { Heard::More }
             }
             (Errand::Fetch(fetching), Reply::Page(page)) => {
                 fetching.lowest = Some(fetching.lowest.map_or(page.after, |lowest| lowest.min(page.after)));
@@ -156,22 +165,30 @@ impl Errands {
                 self.arrived.extend(whole.map(|_| (self.mailboxes[*place].id, id)));
                 until(files.is_empty())
             }
-            (Errand::Record(..), Reply::Record(page)) => until(page.end),
+            (Errand::Record(mailbox, known, _, pages), Reply::Record(page)) => {
+                let is_last = page.end;
+                pages.push(*page);
+                self.changes.extend(is_last.then(|| (*mailbox, *known, std::mem::take(pages))));
+                until(is_last)
+            }
             _ => Heard::Refusal,
         }
     }
 
     /// Mail follows a record only if the read key is the same. Otherwise it is asked for again.
     fn take_record(&mut self, fetching: &mut Fetching) -> Heard {
-        let Some((id, has_new_key)) = fetching.record.take() else { return Heard::Refusal };
-        let mailbox = &mut self.mailboxes[fetching.mailbox];
+        let (mailbox, pages) = (&mut self.mailboxes[fetching.mailbox], std::mem::take(&mut fetching.record));
+        let Some(new) = pages.first().and_then(|page| page.record.as_ref()) else { return Heard::Refusal };
+        let (id, has_new_key) = (new.id(), new.record.reader != mailbox.key.public());
+        self.changes.extend(mailbox.record.map(|known| (mailbox.id, known, pages)));
         mailbox.record = mailbox.record.map(|known| Known { id, ..known });
         if let Some(key) = mailbox.next_key.take_if(|_| has_new_key) {
             mailbox.key = key;
             self.new.push(Errand::Fetch(std::mem::take(fetching)));
         }
         let announced = mailbox.announces.take();
-        self.new.extend(announced.map(|(book, known)| Errand::Record(book, known, Priority::Part)));
+        self.new
+            .extend(announced.map(|(book, known)| Errand::Record(book, known, Priority::Group, Vec::new())));
         if has_new_key { Heard::Last } else { Heard::More }
     }
 

@@ -1,11 +1,14 @@
 //! A mime makes a thin worker's reads while the clock runs, and opens and stores nothing.
 //!
 //! It has the real link, the real onions and the requests that its client would make, at a fraction of the CPU. The client
-//! still sends, and reads everything at the end for the checker. See journal/decisions/testing/mimes.md.
+//! still sends, and reads everything at the end for the checker. Until then it has no read link but the mime's. See journal/decisions/testing/mimes.md.
 
 mod errands;
+mod lending;
+mod tries;
+mod vigil;
 
-use std::{collections::HashMap, rc::Rc, sync::Arc, time::Duration};
+use std::{cell::RefCell, rc::Rc, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use data_encoding::HEXLOWER;
@@ -14,14 +17,14 @@ use rand::{
     seq::{IndexedRandom, IteratorRandom},
 };
 use swarmpost_base::{MailboxId, system_random};
-use swarmpost_client::Client;
+use swarmpost_client::{Client, social::TaskName};
 use swarmpost_history::{Record, record};
-use swarmpost_link::{Dialer, GuardEvent, GuardLink};
-use swarmpost_map::{Duty, Map};
+use swarmpost_link::{Borrower, Dialer, GuardEvent, GuardLink};
+use swarmpost_map::{Contact, Duty, Map, WorkerMap};
 use swarmpost_onion::{Hop, Path, ReplyReader};
 use swarmpost_wire::{
-    link::{Breakage, Down, Hello, LinkId, Notice, Priority, StreamId},
-    peer::QUEUE_WAIT_MAX,
+    link::{Down, Hello, LinkId, Notice, Priority, StreamId},
+    mail::{Op, Request},
 };
 use tokio::{
     sync::{mpsc, watch},
@@ -29,18 +32,14 @@ use tokio::{
 };
 
 use super::{Site, witness::hex};
-use errands::{Errand, Errands, Heard, Mailbox};
+use errands::{Change, Errand, Errands, Mailbox};
+use lending::Lending;
+use tries::{RETRY_GAP, Tries, Try};
+use vigil::Vigil;
 
-/// How long a read waits for its first answer, beyond what its guard announces. It doubles with each failure.
-const ANSWER_WAIT: Duration = Duration::from_secs(1);
-const DOUBLINGS_MAX: u32 = 3;
-/// The same before any receipt, and once a member has queued it or begun to answer.
-const RECEIPT_WAIT: Duration = Duration::from_secs(10);
-const SILENCE_MAX: Duration = QUEUE_WAIT_MAX.saturating_add(ANSWER_WAIT);
-/// A read is not late while so much comes down its link in each [`ANSWER_WAIT`]: its answer may be behind that.
-const DOWNLOAD_BYTES_MIN: u64 = 1000;
-const RETRY_GAP: Duration = Duration::from_millis(250);
 const EVENTS_MAX: usize = 32;
+/// Knocks are answered under other names.
+const LINK: LinkId = LinkId(0);
 
 type Events = mpsc::Receiver<(LinkId, GuardEvent)>;
 
@@ -50,21 +49,40 @@ pub struct Mime {
     dialer: Dialer,
     errands: Errands,
     poll_gap: Duration,
-    tries: HashMap<StreamId, Try>,
+    tries: Tries,
     streams_total: u64,
     is_idle: watch::Sender<bool>,
-    /// A client that stays online opens one soon after its first answers, though it has nothing to send.
+    /// A client that stays online opens one soon after its first answers. One that will send opens its own.
     send_link: Option<(GuardLink, Events)>,
+    /// Present if the client will send.
+    changes: Option<Changes>,
+    lending: Lending,
+    map: WorkerMap,
+    /// Whether a member has ever answered, which takes it to the front of a guard's line.
+    is_served: bool,
 }
 
-struct Try {
-    errand: Errand,
-    /// `None` while it waits to be asked.
-    reader: Option<ReplyReader>,
-    failures: u32,
-    due: Instant,
-    /// What the link had brought when it was asked, or last excused.
-    received_bytes: u64,
+/// The records that a mime has fetched, and its client has yet to be given.
+#[derive(Clone, Default)]
+pub struct Changes(Rc<RefCell<Vec<Change>>>);
+
+impl Changes {
+    /// A client that is about to post would otherwise fetch them again.
+    pub fn hand_over(&self, client: &Client) -> Result<()> {
+        client.write(|tx| {
+            let followed = tx.incoming().mailboxes()?;
+            for (mailbox, known, pages) in self.0.take() {
+                if followed.iter().any(|it| it.mailbox == mailbox) {
+                    tx.groups().take_record_for(&mailbox, known, pages)?;
+                } else if let Some(task) = tx.jobs().task(TaskName::Book)?
+                    && task.request == (Request { mailbox, op: Op::GetRecord(known) })
+                {
+                    tx.jobs().take_record(&task, pages)?;
+                }
+            }
+            Ok(())
+        })
+    }
 }
 
 impl Mime {
@@ -73,8 +91,9 @@ impl Mime {
         site: Rc<Site>,
         worker: usize,
         client: &Client,
-        dialer: Dialer,
+        (dialer, borrowers): (Dialer, mpsc::UnboundedReceiver<Borrower>),
         poll_gap: Duration,
+        will_send: bool,
     ) -> Result<Self> {
         let people = &site.context.plan.population;
         let groups = &people.workers[worker].groups;
@@ -92,13 +111,31 @@ impl Mime {
             announces: (number(it.mailbox) == people.all_staff()).then_some(book),
         });
         let mut errands = Errands::new(mailboxes.collect());
-        errands.poll(false);
         if people.class(worker).syncs {
             let (list, known) = site.groups.known_list(client.identity(), groups);
-            errands.new.push(Errand::Record(list, known, Priority::Text));
+            errands.new.push(Errand::Record(list, known, Priority::Text, Vec::new()));
         }
-        let (name, tries, is_idle) = (people.name(worker), HashMap::new(), watch::Sender::new(false));
-        Ok(Self { site, name, dialer, errands, poll_gap, tries, streams_total: 0, is_idle, send_link: None })
+        let (name, tries, is_idle) = (people.name(worker), Tries::default(), watch::Sender::new(false));
+        let map = site.map.borrow().clone();
+        Ok(Self {
+            site,
+            name,
+            dialer,
+            errands,
+            poll_gap,
+            tries,
+            streams_total: 0,
+            is_idle,
+            send_link: None,
+            changes: will_send.then(Changes::default),
+            lending: Lending::new(borrowers),
+            map,
+            is_served: false,
+        })
+    }
+
+    pub fn changes(&self) -> Changes {
+        self.changes.clone().unwrap_or_default()
     }
 
     /// Says whether it has nothing to wait for but its next poll.
@@ -108,102 +145,101 @@ impl Mime {
 
     /// Wakes, and polls until it is dropped.
     pub async fn run(mut self) {
-        let mut has_had_link = false;
+        let mut next = None;
         loop {
-            let (link, heard) = self.dial(Duty::Read, has_had_link);
-            has_had_link |= self.serve(&link, heard).await;
-            self.tries.values_mut().for_each(|it| (it.reader, it.due) = (None, Instant::now()));
-            sleep(RETRY_GAP.mul_f64(rand::random())).await;
+            let (events, heard) = mpsc::channel(EVENTS_MAX);
+            let link = self.dial(Duty::Read, next, events.clone());
+            next = self.serve(&link, heard, Vigil::new(self.dialer.clone(), events)).await;
+            drop(link);
+            self.lending.note_end();
+            self.tries.note_link_lost();
+            if next.is_none() {
+                sleep(RETRY_GAP.mul_f64(rand::random())).await;
+            }
         }
     }
 
-    fn dial(&self, duty: Duty, is_returning: bool) -> (GuardLink, Events) {
-        let (map, (events, heard)) = (self.map(), mpsc::channel(EVENTS_MAX));
-        let (_, guard) = map.relays_with(duty).choose(&mut rand::rng()).expect("there are guards");
-        let map_version = (duty == Duty::Read).then(|| self.site.map.borrow().version());
+    fn dial(
+        &self,
+        duty: Duty,
+        guard: Option<Contact>,
+        events: mpsc::Sender<(LinkId, GuardEvent)>,
+    ) -> GuardLink {
+        let any = || Some(self.map().relays_with(duty).choose(&mut rand::rng())?.1.contact);
+        let (guard, is_read) = (guard.or_else(any).expect("there are guards"), duty == Duty::Read);
+        let (map_version, is_returning) = (is_read.then(|| self.map.version()), is_read && self.is_served);
         let hello = Hello { pass: self.site.invite.pass, duty, map_version, is_returning };
-        (self.dialer.dial(LinkId(0), guard.contact, hello, events), heard)
+        // A client sends a handshake twice if somebody waits for it.
+        self.dialer.dial_with(LINK, guard.into(), hello, is_read, events)
     }
 
-    /// Returns, once the link has ended, whether it was ever up.
-    async fn serve(&mut self, link: &GuardLink, mut heard: Events) -> bool {
+    /// Returns once the link has ended, or with a guard that answers while this one does not.
+    async fn serve(&mut self, link: &GuardLink, mut heard: Events, mut vigil: Vigil) -> Option<Contact> {
         let mut poll_at = None;
         loop {
-            let due = poll_at.map(|at| self.tries.values().map(|it| it.due).fold(at, Instant::min));
+            let is_owed = poll_at.is_none() || self.tries.is_guard_owing();
+            let due = poll_at.map(|at| self.tries.timers().fold(at, Instant::min));
+            let due = due.into_iter().chain(vigil.advance(link, &self.map(), is_owed)).min();
             tokio::select! {
                 biased;
-                event = heard.recv() => match event.map(|(_, event)| event) {
-                    None | Some(GuardEvent::Closed(_) | GuardEvent::Notice(Notice::GoAway { .. })) => {
-                        return poll_at.is_some();
+                Some((id, event)) = heard.recv() => match event {
+                    _ if id != LINK => if let Some(guard) = vigil.hear_knock(link, id) {
+                        return Some(guard);
+                    },
+                    GuardEvent::Closed(_) | GuardEvent::Notice(Notice::GoAway { .. }) => return None,
+                    event => {
+                        if matches!(event, GuardEvent::Up { .. }) {
+                            // A client's first poll falls anywhere in the second half of its period.
+                            poll_at = Some(Instant::now() + self.poll_gap.mul_f64(rand::rng().random_range(0.5..1.0)));
+                            self.errands.poll(false);
+                        }
+                        vigil.hear(&event);
+                        self.take_event(link, event);
                     }
-                    // A client's first poll falls anywhere in the second half of its period.
-                    Some(GuardEvent::Up { .. }) => {
-                        poll_at = Some(Instant::now() + self.poll_gap.mul_f64(rand::rng().random_range(0.5..1.0)));
-                    }
-                    Some(GuardEvent::Notice(Notice::Map(update))) => _ = self.site.map.borrow_mut().apply(&update),
-                    Some(GuardEvent::Down(stream, down)) => self.hear(link, stream, down),
-                    Some(_) => {}
                 },
+                () = self.lending.carry(link, &mut self.streams_total) => {}
                 () = sleep_until(due.unwrap_or_else(Instant::now)), if due.is_some() => {}
             }
             let Some(poll_at) = &mut poll_at else { continue };
             if *poll_at <= Instant::now() {
                 *poll_at += self.poll_gap;
                 self.errands.poll(true);
+                self.lending.hear(GuardEvent::Echo);
             }
             self.advance(link);
         }
     }
 
-    fn hear(&mut self, link: &GuardLink, stream: StreamId, down: Down) {
-        let Some(Try { errand, reader: Some(reader), failures, due, .. }) = self.tries.get_mut(&stream)
-        else {
-            return;
-        };
-        let (now, patience) = (Instant::now(), ANSWER_WAIT * (1 << DOUBLINGS_MAX.min(*failures)));
-        let rest = match down {
-            Down::Taken { spare_after_ms } => {
-                return *due = now + Duration::from_millis(spare_after_ms.into()) + patience;
+    fn take_event(&mut self, link: &GuardLink, event: GuardEvent) {
+        match event {
+            GuardEvent::Down(stream, down) if let Some(name) = self.tries.name_of(stream) => {
+                self.is_served |= matches!(down, Down::Reply { .. });
+                self.tries.hear(link, &mut self.errands, name, (stream, down));
             }
-            Down::Spare => return *due = (*due).max(now + patience),
-            Down::Broken(Breakage::Busy { retry_after_ms }) => Duration::from_millis(retry_after_ms.into()),
-            Down::Broken(_) => Duration::ZERO,
-            Down::Reply { route, sealed, last } => {
-                let replies = reader.read(route, &sealed).unwrap_or_default().into_iter();
-                match replies.map(|reply| self.errands.hear(errand, reply)).find(|it| *it != Heard::More) {
-                    Some(Heard::Last) => return drop(self.tries.remove(&stream)),
-                    None if !last => return *due = now + SILENCE_MAX,
-                    _ => RETRY_GAP * (1 << DOUBLINGS_MAX.min(*failures)),
+            GuardEvent::Delivered(stream) if self.tries.name_of(stream).is_some() => {
+                self.tries.note_delivery(stream)
+            }
+            event => {
+                if let GuardEvent::Notice(Notice::Map(update)) = &event
+                    && let Ok(map) = self.site.map_memo.updated(&self.site.invite, &self.map, update)
+                {
+                    self.map = map;
                 }
+                self.lending.hear(event);
             }
-        };
-        link.cancel(stream);
-        let tried = self.tries.get_mut(&stream).expect("it was found above");
-        (tried.reader, tried.failures) = (None, tried.failures + 1);
-        tried.due = now + rest + rest.mul_f64(rand::random());
+        }
     }
 
     /// Asks what is due, and writes what has come.
     fn advance(&mut self, link: &GuardLink) {
-        let (now, (_, received_bytes)) = (Instant::now(), self.dialer.bytes());
-        for late in self.tries.values_mut().filter(|it| it.due <= now && it.reader.is_some()) {
-            if received_bytes
-                >= std::mem::replace(&mut late.received_bytes, received_bytes) + DOWNLOAD_BYTES_MIN
-            {
-                late.due = now + ANSWER_WAIT;
-            }
-        }
-        let mut due = Vec::from_iter(self.errands.new.drain(..).map(|errand| (errand, 0)));
-        for (stream, Try { errand, reader, failures, .. }) in self.tries.extract_if(|_, it| it.due <= now) {
-            reader.iter().for_each(|_| link.cancel(stream));
-            due.push((errand, failures + u32::from(reader.is_some())));
-        }
-        for (mut errand, failures) in due {
+        let (_, received_bytes) = self.dialer.bytes();
+        let mut due = Vec::from_iter(self.errands.new.drain(..).map(Try::new));
+        due.extend(self.tries.take_due(link, received_bytes));
+        for mut tried in due {
             self.streams_total += 1;
             let stream = StreamId(self.streams_total);
-            let reader = self.ask(link, stream, &mut errand, failures);
-            self.tries
-                .insert(stream, Try { errand, reader, failures, due: now + RECEIPT_WAIT, received_bytes });
+            let reader = self.ask(link, stream, &mut tried.errand, tried.failures);
+            self.tries.add(stream, tried, reader, received_bytes);
         }
         let end = self.site.context.clock.now();
         for (mailbox, id) in self.errands.arrived.drain(..) {
@@ -211,8 +247,12 @@ impl Mime {
             self.site.feed.record(&Record::Arrive(record::Show { client, mailbox, id, end }));
         }
         let is_idle = self.tries.is_empty();
-        if is_idle && self.send_link.is_none() {
-            self.send_link = Some(self.dial(Duty::Send, false));
+        let changes = std::mem::take(&mut self.errands.changes);
+        if let Some(kept) = &self.changes {
+            kept.0.borrow_mut().extend(changes);
+        } else if is_idle && self.send_link.is_none() {
+            let (events, heard) = mpsc::channel(EVENTS_MAX);
+            self.send_link = Some((self.dial(Duty::Send, None, events), heard));
         }
         self.is_idle.send_if_modified(|was| std::mem::replace(was, is_idle) != is_idle);
     }
@@ -229,7 +269,7 @@ impl Mime {
         let shard = map.shard_of(&request.mailbox);
         let mut members = Vec::from_iter(map.members(shard).sample(random, 2).copied());
         if !is_for_any && failures == 0 {
-            *members.first_mut()? = map.placement(shard).leader;
+            members.fill(map.placement(shard).leader);
         }
         let path = |((middle, _), member)| {
             Some(Path { middle: Hop::from_map(&map, middle)?, member: Hop::from_map(&map, member)? })
@@ -238,12 +278,12 @@ impl Mime {
         let paths = Vec::from_iter(middles.into_iter().zip(members).filter_map(path));
         let (mut onion, reader) =
             swarmpost_onion::seal_with(&request, &extras, key, &paths, false, random).ok()?;
-        (onion.priority, onion.twice) = (priority, self.streams_total == 1);
+        onion.priority = priority;
         link.open(stream, onion);
         Some(reader)
     }
 
     fn map(&self) -> Arc<Map> {
-        self.site.map.borrow().map().expect("the run began with a map").clone()
+        self.map.map().expect("the run began with a map").clone()
     }
 }

@@ -19,6 +19,29 @@ fn a_new_team_is_read_on_the_trip_after_its_invitation_and_the_date_waits_for_it
 }
 
 #[test]
+fn a_swarm_with_no_quorum_leaves_routes_for_two_more_tries() {
+    let (mut org, [amina, _, driver]) = Org::of(4963, 1);
+    org.jot(amina, "Bosco", Message::text("we are cut off"));
+    let (packed, mut carried) = ([org.pack(amina, 2)], Vec::new());
+    let members = org.world.network().map.swarms.values().next().unwrap()[..3].to_vec();
+    members.iter().for_each(|member| org.world.kill(*member));
+    for is_mended in [false, false, true] {
+        if is_mended {
+            members.iter().for_each(|member| org.world.start(*member));
+        }
+        org.world.run(PATIENCE);
+        let mut trip = Trip::begin(&mut org.world, driver, &packed, carried);
+        assert!(trip.run(&mut org.world, CARRY_TIME_MAX));
+        carried = trip.end(&mut org.world);
+        let opened = org.open(amina, &carried[0]);
+        assert_eq!(
+            (opened.saved == 1, opened.unanswered == 0, opened.is_damaged),
+            (is_mended, is_mended, false)
+        );
+    }
+}
+
+#[test]
 fn a_post_that_meets_a_removal_goes_on_the_next_trip() {
     let (mut org, [amina, bosco, driver, _]) = Org::of(4674, 1);
     let post = org.jot(amina, TEAM, Message::text("the well is dry"));

@@ -4,6 +4,14 @@ use swarmpost_client::social::Doubt;
 
 use super::*;
 
+impl Org {
+    /// What a worker is told once they have packed a file.
+    fn complete_to(&mut self, worker: Worker) -> Option<WallTime> {
+        self.pack(worker, 2);
+        self.world.request(worker, ask::GetCourier {}).unwrap().unwrap().complete_to
+    }
+}
+
 #[test]
 fn mail_from_a_contact_who_has_signed_out_has_no_name_until_their_lock_has_come() {
     let mut world = World::for_groups(shifted(4840));
@@ -46,8 +54,7 @@ fn a_file_that_is_larger_than_its_share_is_told_of_until_it_has_come() {
 }
 
 #[test]
-#[should_panic(expected = "an order is missing from mail that is called complete")]
-fn open_n4842_a_sync_that_was_cut_vouches_for_no_group_that_it_had_not_read() {
+fn a_sync_that_was_cut_vouches_for_no_group_that_it_had_not_read() {
     let (mut org, [amina]) = Org::of(4842, 1);
     for _ in 0..200 {
         let text = String::from_iter((0..2000).map(|_| org.world.random().random_range('0'..='z')));
@@ -65,10 +72,49 @@ fn open_n4842_a_sync_that_was_cut_vouches_for_no_group_that_it_had_not_read() {
     org.world.wait_for("her own mailbox's end", PATIENCE, |world| last_sync(world) != before);
     org.world.set_online(amina, false);
 
-    org.pack(amina, 2);
-    let delay = org.world.request(amina, ask::GetCourier {}).unwrap().unwrap();
-    assert!(
-        delay.complete_to < Some(saved_by) || org.heard(amina, ALL_STAFF).len() == 200,
-        "an order is missing from mail that is called complete"
-    );
+    assert!(org.heard(amina, ALL_STAFF).len() < 200);
+    assert!(org.complete_to(amina).is_some_and(|date| date < saved_by));
+}
+
+#[test]
+fn an_end_that_is_taken_late_vouches_only_for_when_it_was_asked_for() {
+    let mut world = World::for_groups(shifted(4960));
+    let amina = device(&mut world);
+    let mut org = Org { world, registrar: amina, sheet: String::new() };
+    org.world.set_profile(amina, swarmpost_radio::Profile::GEO);
+    org.try_sync(amina);
+    org.world.set_online(amina, true);
+    org.world.run(PATIENCE);
+    org.world.with_engine(amina, |engine, now| engine.fetch(now.moment));
+    org.world.run(Duration::from_millis(100));
+    // The lid is closed while the answer is on its way.
+    let closed_at = org.world.wall();
+    org.world.set_device_clock(amina, clock(&org.world) + WEEK);
+    org.world.wait_for("the answer", PATIENCE, |world| world.engine(amina).is_fetched().unwrap());
+    org.world.set_online(amina, false);
+    assert!(org.complete_to(amina).is_some_and(|date| date <= closed_at));
+}
+
+#[test]
+fn a_date_by_a_clock_that_has_since_been_put_back_is_not_shown() {
+    let (mut org, [amina]) = Org::of(4961, 1);
+    org.world.set_device_clock(amina, clock(&org.world) + WEEK);
+    org.try_sync(amina);
+    org.world.set_device_clock(amina, clock(&org.world));
+    assert_eq!(org.complete_to(amina), None);
+}
+
+#[test]
+fn a_group_that_another_device_has_founded_holds_the_date_back_until_it_is_read() {
+    let (mut org, [amina, bosco, driver]) = Org::of(4962, 1);
+    let (laptop, member) = (org.restore(amina), org.world.address(bosco));
+    org.world.command(laptop, |tx| tx.add_members(&tx.create_group("friends")?, &[member])).unwrap();
+    org.settle(&[laptop, bosco]);
+    org.settle(&[laptop, bosco]);
+    org.jot(bosco, "friends", Message::text("hello"));
+    org.settle(&[bosco]);
+    let saved_by = Some(org.world.wall());
+    assert!(org.round_trip(amina, driver).delay.complete_to < saved_by);
+    assert!(org.round_trip(amina, driver).delay.complete_to > saved_by);
+    assert_eq!(org.heard(amina, "friends"), ["hello"]);
 }

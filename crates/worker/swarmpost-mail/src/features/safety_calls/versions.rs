@@ -269,6 +269,14 @@ impl SafetyCalls<'_> {
         Ok(self.order(&call)?.has_superseded(version))
     }
 
+    /// Whether a letter is an order that has been corrected or closed, or whose place a later call has taken.
+    pub(crate) fn is_past(self, record: &Record) -> Result<bool> {
+        let Some(Label { id, version, .. }) = Label::of(record) else { return Ok(false) };
+        let Some(call) = self.get((Address(record.from), id))? else { return Ok(false) };
+        let order = self.order(&call)?;
+        Ok(order.has_superseded(version) || self.replacement(&call, &order, &CALLS.all(self.0)?)?.is_some())
+    }
+
     /// Whether a post belongs to a roll call.
     pub(crate) fn is_order(self, post: &Entry) -> Result<bool> {
         let label = Label::parse(post.message.label.as_deref(), post.stamp.written_at);

@@ -6,12 +6,12 @@ use swarmpost_base::{MailboxId, PublicKey, WallTime};
 use swarmpost_group::Secret;
 use swarmpost_group::tracker::is_time_to_repeat;
 use swarmpost_staff::sheet::fold;
-use swarmpost_staff::{BookKey, Entry, Registry, Rows, Teams, revoked};
+use swarmpost_staff::{BULK_ROWS, BookKey, Entry, Registry, Rows, Teams, log, revoked};
 use swarmpost_store::Setting;
 use swarmpost_wire::held::Held;
 use swarmpost_wire::keeping::Age;
 use swarmpost_wire::mail::Op;
-use swarmpost_wire::record::{IS_BOOK, Known, Put, RecordId, RecordPage, Shelves};
+use swarmpost_wire::record::{IS_BOOK, Known, Put, RecordId, RecordPage, Shelves, SignedRecord, Slot};
 
 use super::lists::Rosters;
 use super::teams::all_staff;
@@ -34,8 +34,8 @@ const KEEPING: Setting<BookKeeping> = Setting::new("how the book is kept");
 const HAS_ASKED_LOCKS: Setting<bool> = Setting::new("locks are read for the book");
 /// Present only on the lab's thin workers, who keep no row.
 const IS_FORGONE: Setting<()> = Setting::new("book is not kept");
-/// More than fit one record.
-const WRITTEN_AT_ONCE: u32 = 256;
+/// Present while the book's log has not led to its record, so that the slots themselves must be fetched.
+const LACKS_SLOTS: Setting<()> = Setting::new("book's log is not enough");
 /// About so many colleagues keep each lock that shuts somebody out. Any of them puts it back after a restore of every node.
 const WITNESSES: u64 = 64;
 
@@ -222,14 +222,17 @@ impl Staff<'_> {
         let Some(by) = self.organisation()? else { return Ok(None) };
         let task = |op, key| Task::other(TaskName::Book, by.book, op, key, state.doubts);
         if self.is_book_in_doubt()? || self.is_polling_book()? {
-            return Ok(Some(task(Op::GetRecord(Known { id: state.id, shelves: Shelves::ALL }), None)));
+            let needs_slots =
+                state.id.number == 0 || self.is_registrar()? || tx.setting(LACKS_SLOTS)?.is_some();
+            let shelves = if needs_slots { Shelves::ALL } else { log::SHELVES };
+            return Ok(Some(task(Op::GetRecord(Known { id: state.id, shelves }), None)));
         }
         let is_due = self.is_registrar()? && self.is_book_behind()?;
         let Some(list_key) = tx.groups().post_keys(&all_staff(&by))?.pop().filter(|_| is_due) else {
             return Ok(None);
         };
         let mut people = Vec::new();
-        for id in UNPUBLISHED.some(tx, WRITTEN_AT_ONCE)? {
+        for id in UNPUBLISHED.some(tx, BULK_ROWS as u32)? {
             match self.person(&id)? {
                 Some(person) => people.push(person),
                 // A repair has lost it.
@@ -273,7 +276,18 @@ impl Staff<'_> {
         if known.id != state.id {
             return Ok(());
         }
-        let said = pages.last().and_then(RecordPage::keeping);
+        let (said, is_forgone) =
+            (pages.last().and_then(RecordPage::keeping), self.0.setting(IS_FORGONE)?.is_some());
+        let id = record.as_ref().map(|it| it.id()).unwrap_or_default();
+        let is_news = id != state.id || lacking != Shelves::default() || state.opened != state.id.number;
+        let slots = pages.into_iter().flat_map(|page| page.slots).collect();
+        let next = (is_news && !is_forgone).then(|| self.next_book(known, record, slots)).transpose()?;
+        let is_short = next.as_ref().is_some_and(|next| next.lacking() != Shelves::default());
+        if is_short && known.shelves != Shelves::ALL && id.number > state.id.number {
+            self.0.changes.borrow_mut().groups = true;
+            return self.0.set_setting(LACKS_SLOTS, &());
+        }
+        self.0.db.remove_setting(LACKS_SLOTS)?;
         let keeping = BookKeeping {
             may_lack: said.is_none_or(|it| it.whole_in.is_none()),
             age: said.map(|it| it.receipt.age),
@@ -285,14 +299,10 @@ impl Staff<'_> {
                 self.forget_asked_locks()?;
             }
         }
-        let id = record.as_ref().map(|it| it.id()).unwrap_or_default();
-        if self.0.setting(IS_FORGONE)?.is_some() {
+        if is_forgone {
             self.change_book(|state| (state.id, state.opened) = (id, id.number))?;
-        } else if id != state.id || lacking != Shelves::default() || state.opened != state.id.number {
-            let held = self.book_record()?;
-            let slots = pages.into_iter().flat_map(|page| page.slots);
-            let next = record.map(|record| held.clone().followed_by(record, slots)).unwrap_or_default();
-            let is_whole = next.lacking() == Shelves::default() && lacking == Shelves::default();
+        } else if let Some(next) = next {
+            let is_whole = !is_short && lacking == Shelves::default();
             if state.id.number > 0
                 && !(is_whole && next.id().number >= state.id.number && next.record().is_some())
             {
@@ -311,6 +321,19 @@ impl Staff<'_> {
             self.0.set_setting(IS_AS_NEW_AS_LIST, &true)?;
         }
         self.change_book(|state| state.doubts_answered = doubts)
+    }
+
+    /// The book that this device holds, after the answer to `known`.
+    fn next_book(self, known: Known, record: Option<SignedRecord>, fetched: Vec<Slot>) -> Result<Held> {
+        let Some(record) = record else { return Ok(Held::default()) };
+        let (held, mut slots) = (self.book_record()?, Vec::new());
+        if known.shelves != Shelves::ALL
+            && let Some(key) = self.book_key(&Held::default().followed_by(record.clone(), []))?
+        {
+            slots = log::replay(&held, &key, &fetched);
+        }
+        slots.extend(fetched);
+        Ok(held.followed_by(record, slots))
     }
 
     pub(crate) fn forgo_book(self) -> Result<()> {

@@ -1,7 +1,7 @@
 //! Makes the spellings of a word the same. The index holds folded text, so a change here needs a migration that
 //! empties `search_segments`.
 
-use unicode_normalization::UnicodeNormalization;
+use swarmpost_envelope::unicode::Form;
 
 /// The zeros of Arabic, Persian, N'Ko, the Indic scripts, Thai, Lao, Tibetan, Burmese and Khmer.
 const ZEROS: [u32; 17] = [
@@ -14,7 +14,9 @@ pub(crate) fn fold(text: &str) -> String {
         return text.to_ascii_lowercase();
     }
     let mut plain = String::with_capacity(text.len());
-    for letter in text.nfkd().flat_map(char::to_lowercase).filter(|letter| !is_optional(*letter)) {
+    for letter in
+        Form::Nfkd.of(text).chars().flat_map(char::to_lowercase).filter(|letter| !is_optional(*letter))
+    {
         match letter {
             'ß' => plain.push_str("ss"),
             'æ' => plain.push_str("ae"),
@@ -23,7 +25,7 @@ pub(crate) fn fold(text: &str) -> String {
         }
     }
     // Otherwise a Korean syllable or a kana would be found inside another.
-    if unicode_normalization::is_nfc(&plain) { plain } else { plain.nfc().collect() }
+    Form::Nfc.of(&plain)
 }
 
 /// What writers put in or leave out at will. The vowel signs of Indic scripts and Thai are not among it.

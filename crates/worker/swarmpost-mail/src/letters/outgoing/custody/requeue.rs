@@ -57,8 +57,10 @@ impl Custody<'_> {
             match &message {
                 Some(message) if dummy_at(place).is_none() => {
                     let is_wanted = !is_in_doubt || tx.db.outbox().get(message.row)?.is_some();
-                    let goes_again = is_whole && is_wanted && tx.gate().prepare_resend(&message.record)?;
-                    self.requeue_message(place, message, goes_again)?
+                    let goes_again = is_whole && is_wanted && tx.gate().prepare_resend(message)?;
+                    if goes_again || !tx.gate().is_needless(message)? {
+                        self.requeue_message(place, message, goes_again)?
+                    }
                 }
                 _ if is_whole => self.queue_unlisted(place, saved)?,
                 _ => {}

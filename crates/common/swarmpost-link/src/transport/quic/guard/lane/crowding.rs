@@ -9,6 +9,8 @@ const CROWD_PACKETS: usize = 250;
 const PERIOD: Duration = Duration::from_millis(250);
 /// A few fast links can send as many, and cost little.
 const CROWD_LINKS: usize = 64;
+/// A crowd sends in waves, and less once it is served on a beat.
+const CROWD_LASTS: Duration = Duration::from_secs(2);
 /// So many packets at once may have waited for the lane.
 const PRESSING_PACKETS: usize = 8;
 /// A lane that keeps up is late only by a nap.
@@ -21,6 +23,7 @@ pub struct Crowding {
     period_began: Instant,
     packets: usize,
     links: usize,
+    crowd_until: Instant,
     was_late: bool,
     behind_until: Option<Instant>,
 }
@@ -28,7 +31,15 @@ pub struct Crowding {
 impl Crowding {
     pub fn new(now: Instant) -> Self {
         let pressure = Pressure::default();
-        Self { pressure, period_began: now, packets: 0, links: 0, was_late: false, behind_until: None }
+        Self {
+            pressure,
+            period_began: now,
+            packets: 0,
+            links: 0,
+            crowd_until: now,
+            was_late: false,
+            behind_until: None,
+        }
     }
 
     /// Counts packets that came together. Returns whether the lane should look at its lag.
@@ -36,7 +47,10 @@ impl Crowding {
         (self.packets, self.links) = (self.packets + packets, links);
         let is_many = self.packets >= CROWD_PACKETS;
         if is_many || now - self.period_began >= PERIOD {
-            self.pressure.set_crowd(is_many && links >= CROWD_LINKS);
+            if is_many && links >= CROWD_LINKS {
+                self.crowd_until = now + CROWD_LASTS;
+            }
+            self.pressure.set_crowd(now < self.crowd_until);
             (self.period_began, self.packets) = (now, 0);
         }
         packets >= PRESSING_PACKETS && links >= CROWD_LINKS
@@ -71,9 +85,13 @@ mod tests {
                 now += Duration::from_micros(gap_us);
                 crowding.note(now, 1, links);
             }
-            crowding.pressure.is_crowd()
+            crowding.pressure.is_on()
         };
-        assert_eq!([(2000, 500), (500, 5), (500, 500), (2000, 500)].map(second), [false, false, true, false]);
+        let (few, many) = ((2000, 500), (500, 500));
+        assert_eq!(
+            [few, (500, 5), many, few, few, few].map(second),
+            [false, false, true, true, false, false]
+        );
     }
 
     #[test]
