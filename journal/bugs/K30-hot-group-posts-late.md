@@ -19,3 +19,5 @@ Only more reads a second would end that. [What was tried](../decisions/storage/o
 **Tests.** `storms::a_post_reaches_a_follower_…` in the simulator. `open_k30_…` beside it is expected to fail.
 
 **Promises.** It breaks the brief's five seconds (B2, and L1). The test offers 14 s of subscriptions at once. They all look alike and each must be decrypted, so no order serves them all in 5 s. Serving the newest first would pass the test, and only make others last. Only more speed or more members would do, and neither was tried in 0.6.0.
+
+**How large a crowd that takes.** A member serves about 7,500 reads of 20 posts a second on a quick core, and 3,000 in the lab's fleet. A waking follower makes one or two. [What limits it](../decisions/storage/hot-swarms.md).

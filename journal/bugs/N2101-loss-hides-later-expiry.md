@@ -1,6 +1,6 @@
 # N2101: loss hides later expiry
 
-Status: open
+Status: a limit, which the [promises](../../docs/promises.md) state
 
 **Found by** the tester of the record (a model), on real processes of 0.5.0.
 

@@ -1,6 +1,6 @@
 # N2102: second message takes a lost id
 
-Status: open
+Status: a limit, which the [promises](../../docs/promises.md) state
 
 **Found by** the tester of the record (a model), on real processes of 0.5.0.
 

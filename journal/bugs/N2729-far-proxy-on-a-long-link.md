@@ -1,6 +1,6 @@
 # No mail moved through a SOCKS proxy at the far end of a long link
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the tester of the clients (a model). On a round trip of 12 s, a follower had nothing after 330 s. It is the rest of N2432, and breaks L14.
 
@@ -10,7 +10,15 @@ Status: partly fixed
 
 **Cost.** A connection to a proxy that does not answer stays open for longer.
 
-**Left.** At 20 and 25 s there was still no mail after 330 s. The proxy's log at 20 s shows five dials that were given up before the first was answered, and then only rings. Each of those takes 100 s, and the engine forgets a ring after 60.
-The next thing to try is to keep the dial itself while its proxy's handshake is under way. That must not keep a sender from dialling again after an outage.
+**The rest.** At 20 and 25 s there was still no mail after 330 s. There were three more causes:
 
-**Tests.** `regressions/links/long_round_trip_to_a_far_proxy`, which failed for the tester. `longer_round_trip_to_a_far_proxy` is expected to fail.
+| Cause | Fix |
+|---|---|
+| A dial was given up after 12 s of silence. Its handshake lived on, but only to time the next, and by then the engine made only rings | A dial through a proxy lasts as long as the handshake, if nothing has ever been answered. Such a dial is blind, so a knock's answer still sets off another at once |
+| A fourth dial closed the first | It closes the second, so the oldest has time to be answered |
+| A proxy connects to the guard one round trip before TLS begins, and TLS takes another. The guard closed the connection after 40 s | It waits 60 s. Its bound on such connections is the same |
+
+With the first two, the mail came after 73 s at 12 s, and still not at 20. The third had not been suspected, and was found by counting round trips. With it the mail comes after 120 s.
+Both figures are six round trips, which is the least that SOCKS with a password, TLS and one request allow. A round trip of 30 s or more meets the guard's limit again.
+
+**Tests.** `regressions/links/long_round_trip_to_a_far_proxy` and `longer_round_trip_to_a_far_proxy`. Each failed before its fix.

@@ -36,6 +36,6 @@ The first bounds memory, but sixty connections still keep an uplink full. The se
 **Not chosen.** A longer grace before subscriptions end would break the five seconds for a member that is cut off. One limit on all of a node's queued bytes would let one frozen middle stop every read.
 Keeping a doubted subscription open while its follower asks elsewhere would be better than ending it, but needs a new reply.
 
-**Left.** No run at full size had these changes when this was written. A follower that wakes with the crowd still waits behind it ([K30](K30-hot-group-posts-late.md)).
+**Left.** One run at full size has since had these changes, with [a bound on the whole uplink](../decisions/storage/hot-swarms.md), and its followers kept their five seconds. No site burnt in it. A follower that wakes with the crowd still waits behind it ([K30](K30-hot-group-posts-late.md)).
 
 **Tests:** the member's `clogs`, the links' `a_node_hears_when_its_replies_pile_up…`, and the simulator's `storms::a_follower_that_loses_its_member…`.

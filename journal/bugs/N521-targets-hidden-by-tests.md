@@ -8,7 +8,7 @@ Status: open
 own swarm is still put off. That test took "not put off" to mean "with the first read". It now checks, twenty times, that the send leaves with its own handshake's last packet.
 Two of the five medians already held every run to its first limit.
 
-**Open.** Eight limits that are only targets are missed on some or all seeds. [The simulator's page](../../docs/testing/simulator.md) has the figures. No fix was tried, since they are speed and not correctness.
+**Open.** Ten limits that are only targets are missed on some or all seeds. [The simulator's page](../../docs/testing/simulator.md) has the figures. No fix was tried, since they are speed and not correctness.
 The two tests of 25 groups have always judged medians, and chance fails them on some other seeds. [Five tests now judge a spread](../decisions/link/limits-and-luck.md).
 
 Three of them came with [the probe before a send](N540-lying-middle-delivers-refused.md).

@@ -4,37 +4,41 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 
 ## Open
 
-- [N4700: after a blackout in a network's first seconds, a shard waits for the operator](N4700-blackout-at-birth-waits-for-the-operator.md)
-- [N4842: a sync that was cut vouches for groups that it had not read](N4842-cut-sync-vouches-for-groups.md)
-- [N4600: once, a returning node's hand-over did not end within a minute](N4600-hand-over-did-not-end.md)
 - [A read guard can mark a mailbox's reader, and one node can guess from timing](K34-marking-and-timing.md)
 - [Retired directory keys can deceive a worker who missed the hand-over](K38-retired-directory-keys.md)
 - [A deleted message's `--id` can test a guess at its text](K43-deleted-id-tests-a-guess.md)
 - [A head's size can test a guess at its text](K43-guesses-at-a-text.md)
+- [N5091: a restored device corrects a message that was withdrawn after its backup](N5091-restored-device-corrects-withdrawn.md)
 - [Worker tests hid targets that the real transport misses](N521-targets-hidden-by-tests.md)
 
 ## Partly fixed
 
 - [N4340: Firefox without UDP takes 8 s to leave a dead guard](N4340-firefox-without-udp-leaves-a-dead-guard-late.md)
 - [K44 to K46: links that are slow, throttled or reordered](K44-K46-throttled-links.md)
-- [K51: mail from before a sign-out or a revocation can lose its name](K51-earlier-mail-loses-its-name.md)
 - [K23 and N165: a process that was suspended, or had no link, stopped all sending](K23-one-process-stops-sending.md)
 - [In a storm a post takes over five seconds to reach followers](K30-hot-group-posts-late.md)
 - [N4820: in a storm, a ninth of a large group's followers had a post 6 to 19 s late](N4820-followers-lose-a-hot-member.md)
 - [A file for a full mailbox resumed after four minutes](K31-file-for-full-mailbox.md)
 - [One device can pass for many workers](K32-one-device-passes-for-many.md)
 - [A few large records kept new groups out of a shard for 400 days](K32-records-fill-a-shard.md)
-- [A swarm's restore quietly undid a removal](K35-restore-undoes-removal.md)
 - [A power cut let a replayed onion in](K38-replay-after-a-power-cut.md)
 - [A seized directory node can stop its own eviction](K38-seized-directory-node.md)
 - [A leaver's keys worked until an admin connected](K40-leaver-keeps-keys.md)
 - [`sync` gave up in mid-upload on a slow link](N167-sync-gives-up-in-mid-upload.md)
 - [The budget's loans together passed 1 MB an hour](N520-loans-pass-the-budget.md)
+- [N1874: with reserves, losing two of five nodes ended the directory](N1874-two-of-five-end-the-directory.md)
+- [N1921: one lost packet could cost a sender on TCP its guard](N1921-lost-packet-costs-a-tcp-sender-its-guard.md)
 
 ## Fixed as far as they can be
 
 Each entry argues why the rest is a limit.
 
+- [N1808: two full disks and a lost leader stop reads](N1808-full-disks-stop-reads.md)
+- [N2101: loss hides later expiry](N2101-loss-hides-later-expiry.md)
+- [N2102: second message takes a lost id](N2102-second-message-takes-a-lost-id.md)
+- [A swarm's restore quietly undid a removal](K35-restore-undoes-removal.md)
+- [K47: expired notices were told as messages](K47-notices-told-as-messages.md)
+- [K51: mail from before a sign-out or a revocation can lose its name](K51-earlier-mail-loses-its-name.md)
 - [A wholly restored network answers a replaced operator's key](K38-replaced-key-after-a-whole-restore.md)
 - [N1804: a restore of every node undoes sign-outs and revocations](N1804-restore-undoes-sign-out.md)
 - [A restore of every node, with no command, goes unnoticed](K4-whole-restore-unnoticed.md)
@@ -46,6 +50,12 @@ Each entry argues why the rest is a limit.
 
 ## Fixed
 
+- [N5120: the lab could not write the whole fleet's book](N5120-lab-drops-rows-of-the-book.md)
+- [N4941: the lab wrote a worker's own post down ahead of an earlier one](N4941-lab-delivers-an-own-post-early.md)
+- [N2729: no mail moved through a SOCKS proxy at the far end of a long link](N2729-far-proxy-on-a-long-link.md)
+- [N4940: after a swarm's loss, failing directory disks let a signed-out device back in](N4940-failing-disk-has-no-deposits.md)
+- [N4600: a returning node's hand-over could stand still for over a minute](N4600-hand-over-did-not-end.md)
+- [N4700: a directory node that started on a failing disk forgot that it was a witness](N4700-failing-disk-forgets-its-witness.md)
 - [N4014: the status stayed Healthy after every guard's port was closed](N4014-healthy-behind-a-closed-port.md)
 - [N3240: a directory node at a new address took the lead, and locked the operator out](N3240-moved-directory-node-takes-the-lead.md)
 - [N3362: in mid-upgrade, `retire` hung on a dead node](N3362-dead-nodes-retirement-hangs.md)
@@ -63,7 +73,6 @@ Each entry argues why the rest is a limit.
 - [`ok-to-stop` counted a member whose disk had hung, or whose file had been overwritten](K15-unnoticed-bad-disk-counts.md)
 - [After some restores a shard waits for the operator](K20-shard-waits-for-the-operator.md)
 - [K42: strangers' text had no disk budget, and files were delivered untried](K42-strangers-text-has-no-budget.md)
-- [K47: expired notices were told as messages](K47-notices-told-as-messages.md)
 - [N1102: while hundreds of nodes are silently dead, relays are slow to link to a member that restarts](N1102-dead-nodes-delay-links.md)
 - [N1121: after a swarm's outage, a follower believes a middle that is cut off from storage](N1121-follower-believes-a-cut-off-middle.md)
 - [A follower stays with a guard that reaches no middle, though another does again](N960-follower-stays-with-a-cut-off-guard.md)
@@ -454,8 +463,6 @@ The older bugs above are not counted. Fixes caused 79 of the new ones: N2061, N2
 
 **Open**
 
-- [N2101: loss hides later expiry](N2101-loss-hides-later-expiry.md)
-- [N2102: second message takes a lost id](N2102-second-message-takes-a-lost-id.md)
 - [N2748: a second returning member revives mail that was handed over and has expired](N2748-second-member-revives-mail.md)
 - [N2901: a restore of every node loses a name's move](N2901-restore-loses-a-names-move.md)
 - [N2920: after a restore, a returning member does not hand over the mail of its last seconds](N2920-last-seconds-are-not-handed-over.md)
@@ -469,19 +476,15 @@ The older bugs above are not counted. Fixes caused 79 of the new ones: N2061, N2
 **Partly fixed**
 
 - [N1806: a returning member handed over mail that had expired](N1806-returning-member-revives-expired-mail.md)
-- [N1808: two full disks and a lost leader stop reads](N1808-full-disks-stop-reads.md)
 - [N1820: a restored backup sent to a name's former address](N1820-backup-sends-to-former-address.md)
 - [N1825: a seized device's timer erased other people's mail](N1825-thiefs-timer-erases-answers.md)
 - [N1832: mail that was sent during a sign-out was printed as a thief's](N1832-own-mail-called-signed-out.md)
 - [N1835: small faults of backups and linked devices](N1835-small-faults-of-backups-and-links.md)
 - [N1847: posts are sealed to a device that their author knows to be shut out](N1847-posts-sealed-to-shut-out-device.md)
-- [N1874: with reserves, losing two of five nodes ended the directory](N1874-two-of-five-end-the-directory.md)
-- [N1921: one lost packet could cost a sender on TCP its guard](N1921-lost-packet-costs-a-tcp-sender-its-guard.md)
 - [N2103: restore revives expired mail](N2103-restore-revives-expired-mail.md)
 - [N2661: a check of names showed a storage node who was sending](N2661-check-of-names-shows-the-sender.md)
 - [N2704: a loss revives mail that expired during an outage, or that was repeated](N2704-served-time-lags.md)
 - [N2706: a hand-over discarded the posts of a group that had changed over 64 times](N2706-busy-groups-posts.md)
-- [N2729: no mail moved through a SOCKS proxy at the far end of a long link](N2729-far-proxy-on-a-long-link.md)
 - [N2782: a name that a newly added device on 0.5.0 moved raised no flag](N2782-old-device-moves-a-name-unflagged.md)
 - [N2821: outsiders post to a revoked member who enrolled after joining](N2821-late-enrolment-goes-untold.md)
 - [N2903: a timer or block from a fast clock beat a later one on another device](N2903-fast-clock-beats-a-later-decision.md)
@@ -835,6 +838,7 @@ The older bugs above are not counted. Fixes caused 79 of the new ones: N2061, N2
 - [N4360: a paced copy kept a shard from taking mail](N4360-paced-copy-stops-a-shard.md)
 - [N4361: nodes that share a disk each counted all its room](N4361-shared-disk-counted-many-times.md)
 - [N4780: a repair filled a disk to its last megabytes](N4780-repair-fills-a-disk.md)
+- [N4900: behind a full uplink, a waking follower waited for a crowd that only fetches](N4900-held-followers-wait-for-a-crowd.md)
 - [N4037: "safe" waited ten minutes, which is longer than a visit](N4037-safe-outlasts-a-visit.md)
 - [N4038: replacing a forgotten passphrase took the invite](N4038-passphrase-needs-the-invite.md)
 - [N4039, N4040: the check for locations reserved a gigabyte, and refused ordinary files](N4039-N4040-ordinary-files-are-refused.md)
@@ -861,8 +865,13 @@ The older bugs above are not counted. Fixes caused 79 of the new ones: N2061, N2
 - [N4620: a restarted member told systemd that it had started, before it had caught up](N4620-systemd-is-told-too-early.md)
 - [N4840: by courier, a signed-out device's mail bore its owner's name](N4840-courier-names-a-thief.md)
 - [N4841: a courier called mail complete while a message waited for its file](N4841-courier-hides-a-waiting-file.md)
+- [N4842: a sync that was cut vouches for groups that it had not read](N4842-cut-sync-vouches-for-groups.md)
 - [N4870: TCP won a trial that had sat through an outage](N4870-tcp-wins-across-an-outage.md)
 - [N4871: a slow upload put a sound read guard in doubt](N4871-slow-upload-puts-read-guard-in-doubt.md)
+- [N5020: a loss dropped a file whose text another device had corrected](N5020-loss-drops-a-file-corrected-elsewhere.md)
+- [N5040: an order that no longer stood was listed as urgent mail](N5040-old-order-needs-you.md)
+- [N5070: four slips in an inventory passed `fleet plan`](N5070-inventory-slips-pass-the-plan.md)
+- [N5090: a loss silently dropped a text that another device had corrected](N5090-loss-drops-a-text-corrected-elsewhere.md)
 
 ## Without a number
 

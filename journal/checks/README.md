@@ -18,6 +18,7 @@
 - [Checking headcounts, one-trip sends and linked devices from outside](devices-check.md)
 - [The last check of 0.5.0 from outside, and its promises](last-check.md)
 - [Catch-ups and sends on real processes, in turn with 0.4.0](against-0.4.0.md)
+- [The targets of 0.7.0, and what was measured](targets-of-0.7.0.md)
 - [The targets of 0.5.0, and what was measured](targets.md)
 - [What the redesigns of 0.5.0 left undone](left-of-the-redesigns.md)
 - [What the new links, browsers, staff and fleet work left undone](left-of-the-growth.md)
@@ -33,3 +34,9 @@
 - [Checking the mechanisms of 0.7.0 in pairs](mechanisms-of-0.7.0.md)
 - [Checking corrections, receipts, held backlogs and quiet swarms in pairs](corrections-and-backlogs.md)
 - [Checking the courier and the fleet's inventory from outside](courier-and-inventory.md)
+- [What 0.7.0 promises, and how each promise is checked](promises-of-0.7.0.md)
+- [The checks of release 0.7.0: records, the upgrade and a fresh clone](release-of-0.7.0.md)
+- [A new worker tries corrections, replies, receipts, voice, languages and the courier](a-new-worker.md)
+- [A new operator and coordinator follow their guides](a-new-operator.md)
+- [A second reading of the last changes before 0.7.0](second-reading-of-the-release.md)
+- [A storm and a saturated swarm, in turn with 0.6.0](against-0.6.0.md)

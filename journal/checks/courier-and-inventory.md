@@ -7,7 +7,7 @@ No mail was lost or doubled, and nothing was called saved that was not.
 
 - [N4840](../bugs/N4840-courier-names-a-thief.md): a signed-out device's mail bore its owner's name. Fixed.
 - [N4841](../bugs/N4841-courier-hides-a-waiting-file.md): mail was called complete while a message waited for its file. Fixed.
-- [N4842](../bugs/N4842-cut-sync-vouches-for-groups.md): a sync that was cut vouches for groups that it had not read. Open.
+- [N4842](../bugs/N4842-cut-sync-vouches-for-groups.md): a sync that was cut vouches for groups that it had not read. Fixed.
 
 ## The courier: what held
 
@@ -30,7 +30,7 @@ No mail was lost or doubled, and nothing was called saved that was not.
 
 ## The courier: corners that cost time
 
-- **If a swarm has no quorum while the driver carries, all eight routes are spent within about a minute.** Carrying again after it has mended brings nothing, so a short outage costs a trip. This is the dearest of these.
+- **If a swarm has no quorum while the driver carries, all eight routes are spent within about a minute.** Carrying again after it has mended brings nothing, so a short outage costs a trip. This was the dearest of these, and [half the routes are now kept back](../decisions/device/courier.md#an-outage-while-the-driver-carries).
 - If two drivers carry one file on different days, only the copy that is opened first counts. The other says "opened already", though it may have later mail.
 - Two `carry` commands that write the same file at once both exit with 0, and leave it damaged. `open` says so.
 - A device that has never had a lock learns of its sign-out on the second trip. It gets no mail on the first.
@@ -53,3 +53,5 @@ These were taken without a word:
 - `port = 22`, and `expect_nodes` of 0 or 6,000,000.
 
 Two errors name the line but not the cause: an unquoted `host.example.org` is an "unknown field `example`", and an unquoted address an "invalid float".
+
+[N5070](../bugs/N5070-inventory-slips-pass-the-plan.md) mends all of these.

@@ -16,6 +16,17 @@ All judgements here are model-labelled.
 | `a_waking_takes_one_onion_…` | A sync with no change takes one more onion. That is the price of N4641's fix, and the count is still exact | Nothing |
 | `used_id_blocks_move_posts` | Its set-up no longer checks a sync's exit code. It checks why both posts wait, and the verdict is the same | Settling a post whose refusal crosses the news of a closure |
 
+**The first three, measured afterwards.**
+
+| test | before the ring | as it was read | measured | now |
+|---|---|---|---|---|
+| a far follower's proof, in ms | 128 | 208 | 70 | 128 again, and 168 at 16 more phases |
+| frames of an idle swarm, and of 100 sends | 550 and 1,050 | 460 and 1,500 | 444 and 1,447 | 450, and 1,010 more than idle |
+| frames for 144 polls, or for 720 | 144 | 2,160 | 660 to 870 over seven seeds, for either | 900 |
+
+The last two cannot be as they were. Both figures needed one leader for a swarm, which [cost the p99](../decisions/storage/quiet-swarms.md). With every voter sent each entry at once, ten frames are a send's floor.
+And 144 polls that are spread over 18 members cannot share proofs that last 2 s.
+
 **Mended during the reading.** The test of a fetch at a far follower had lost its assertion that nothing saved is missed. The test of polls had lost its 5 s workload. `storm-staff` had mimes for a while, and is again as it was.
 
 ## Promises

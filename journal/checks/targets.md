@@ -91,7 +91,7 @@ N521's targets are **still missed.**
 
 | | target | measured, real |
 |---|---|---|
-| [The web app's](../../docs/worker/web-app.md#figures) first load | 1.5 MB | **1.66 MB** |
+| [The web app's](../../docs/reference/web-app.md#figures) first load | 1.5 MB | **1.66 MB** |
 | Opening 100,000 messages on a slowed CPU | 2 s | **6.1 s** |
 | WebTransport over QUIC on `geo`: newest 50; overview; everything | 1.5 | **2.3; 2.0;** 0.98 |
 | On `edge` | 1.5 | 1.3; 1.09; not measured |

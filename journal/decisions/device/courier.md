@@ -17,7 +17,7 @@ The options that lost were weighed on paper, and not built.
 | The new request | An extra on `Fetch` and `GetRecord`. The member's reader, pages and parts are used as they are, and one wrapper seals and pads. | A new `Op`, which would have repeated the rules for locks, records and freshness. |
 | Who may read a group | Anybody may ask, and mail and padding are sealed to the key in force. A person's mailbox goes through the same seal, and keeps its proof. | A proof by an earlier key. Members keep no earlier keys. |
 | How a driver knows to try another route | A reply that is not the member's last word is short. Answers to writes are padded to 2 KiB for this. | Sending every route costs several times the bytes. Giving the driver the middle's key lets them match a payload at a member. |
-| Routes | Eight for one payload. | Three, as on a link. A second driver, a cut and one dead member would spend them. |
+| Routes | Sixteen for one payload, of which a first try uses eight. | Three, as on a link. A second driver, a cut and one dead member would spend them. |
 | Shares | A fixed ladder, with the busiest group first: 2, 2, 1.5 and 0.5 MiB, four of 256 KiB and sixteen of 64 KiB. | Sixteen equal shares of 256 KiB. Three days of one busy team are over 1 MiB. Shares by the number of groups would show that number. |
 | Outgoing files | All parts each time, and the head in a later stage of the same trip. | Remembering saved parts. A swarm gives parts up after a day, so next week's head would always be refused. |
 | Order of sends | One onion of heads for each mailbox, from the oldest. | Several. A driver who dropped the first would reorder the texts. |
@@ -53,6 +53,21 @@ A cut loses the reply that was coming, since a route works once and the reply ca
 Fifty default files are 420 MB, which is two hours on `geo`. That is the price of sizes that show nothing.
 
 `curious`, with 100 workers of whom half had 100 messages waiting: the driver was right for 56 by sizes and 56 by times, where shuffled labels reach 70. The device was right for all 100. Cold disks were not tried, and would show more in the times.
+
+## An outage while the driver carries
+
+A minute without quorum spent all eight routes, and so cost a trip. The driver cannot tell a swarm that is down from a route that another driver has spent, or from a map that is too old: all are short frames that it cannot open.
+
+- **Longer waits** would hold every later stage, and make each old file wait many minutes for nothing. They would still end before a long outage does.
+- **Chosen: a reserve.** An onion has sixteen routes, a try stops after eight, and the carried file notes that. Carrying again takes four more, twice, whenever the driver chooses. A packed file grows by about 1.1 kB for each onion, and packing seals twice as many headers. Spare routes never cross the link.
+
+## What the driver's guards learn
+
+The aim was that no relay learns more than it does from any worker. **That does not hold, and cannot with this design.** A guard sees one route for each onion, reads of 2,048 bytes, a request for the whole map, and replies of a few fixed sizes that come to megabytes for each file.
+The first three could be disguised. The last is what hides the mail from the driver, and gives a courier away by itself. For every worker's reads to look the same, each sync would need 2 MiB or more, which is half a minute on `geo`. So none was changed.
+
+The read guard learns that this address carries, how many files, and the sizes that were chosen. The send guard learns the number and padded sizes of the sends, but not which file each is from, since they are shuffled. Both see what the driver sees and less. Neither learns a name, a mailbox or a swarm.
+A middle sees a reply's size. The largest shares go to the worker's own mailbox and the busiest group alike, so a smaller one is a group's, a record's or a dummy's.
 
 ## Not built
 

@@ -65,7 +65,10 @@ The target was about five. These are product files in the envelope, mail and cor
 | replies | 5 | its module, the list of modules, the line, an error, a request |
 | corrections and withdrawals, two kinds | **22** | 8 for the kinds themselves; 4 to reach backups and repairs; 5 where superseded words must not count, such as search; 5 for what they share with others |
 
-Taking in, sending, custody, timers, copies and the feed needed no line for either. The commands took 3 and 7 more files, and Python 3.
+By the commits' lists of files, a change of timer touched 7 in those crates (`aeea37f4`), and receipts 33 (`8327b5a6`). Receipts also added an extra to every letter and deleted a queue.
+With the commands, Python and the page, the commits of timers, corrections and receipts touched 12, 32 and 40 product files. The last two got their place on the page in a later commit.
+
+Taking in, sending, custody, timers, copies and the feed needed no line for replies or corrections. The commands took 3 and 7 more files, and Python 3.
 
 Receipts then needed the same edits for backups. So `Feature` gained `carried`, `take_carried` and `mended`, and a feature's state now reaches a backup or a new device with no edit there.
 A kind with state of its own would now touch eight files, of which three take one line: the table of kinds, its module, two lists, its table's number, the line, an error and a request. That is still more than five.

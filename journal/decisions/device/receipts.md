@@ -54,6 +54,31 @@ The test of random losses still confirms 353 of 353. The CPU times above are fro
 - **The sender keeps about 17 bytes for each message,** until its conversation is emptied: its number, its second and its mark. Without them, one deleted message would spoil its whole run.
 - **A check reads one row for every 32 messages of the run.** We did not time it.
 
+## All the features' costs, on the finished code
+
+These were taken at `77344943`, which has the sums, corrections, replies, voice notes and the languages.
+
+| | 0.6.0 | now |
+|---|---|---|
+| onions for a `sync`, by `bench/staff-waking`, on two mornings each: nothing has changed | 9, 9 | 9, 9 |
+| somebody has joined; and somebody has been revoked | 16, 16; 19, 18 | 9, 9; 11, 11 |
+| kB both ways when nothing has changed, with seven texts | 11.52, 11.60 | 11.78, 11.68 |
+
+So the features add no onion to a waking. That `sync` grew by 1.5% at the mean, from all of 0.7.0's changes together, and one of its two pairs by 2.3%. The worst backlog grows from 104,512 bytes to 106,304, or 1.7%.
+
+| CPU time in a store of 100,000 messages, in three runs at a load of about 100 | |
+|---|---|
+| queue a text | 239 to 264 µs |
+| correct; withdraw | 455 to 500 µs; 420 to 506 µs |
+| reply; "Got it" | 443 to 517 µs; 318 to 393 µs |
+| take in a direct letter | 261 to 301 µs |
+| queue, seal and save one | 561 to 614 µs |
+| list 99 plain lines; 99 that are delivered | 4.9 to 6.8 ms; 7.1 to 7.6 ms |
+| list 99 withdrawals; 99 replies to corrected messages | 6.8 to 10.7 ms; 18 to 22 ms |
+
+Every figure is above [the first ones](#cpu-time-in-a-store-of-100000-messages), and queueing a text has about doubled. The runs were not in turn, so they cannot tell the machine's drift from a real rise.
+Voice notes, the languages and the page's own work were not timed on such a store. A voice note is an ordinary file there, and a language reads nothing from it.
+
 ## Options that lost
 
 **A list of IDs.** It needs no care about numbers that are used twice. But a letter's size would show how many messages it answers, and 2,000 would not fit a head.

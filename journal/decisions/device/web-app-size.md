@@ -43,7 +43,7 @@ The module grows, and what crosses the link shrinks. These were each tried again
 | an inlining threshold of -14,900, which cancels the bonus for one caller | 1,537,305 | |
 | no inlining at all | 1,549,894 | |
 
-With the page's 105 kB or so, the first load is now 1.59 MB, and a language is up to 23 kB more. **That still misses the target.** A browser test fails above 1.64 MB.
+With the page's 105 kB or so, the first load is now 1.59 MB, and a language is up to 23 kB more. That missed the target, which [a third look](#under-the-target) has met.
 
 ## Paying for the courier
 
@@ -92,3 +92,38 @@ The first load had 1,621,254 bytes with its largest language, of which the core'
 | the page's modules as one minified script | 23,400 |
 
 The last two need a new tool in the build, and the browsers' tests import single modules. With the browser's own Unicode tables and without the curves' tables, the estimates still come to under the 121,000 that were lacking.
+
+## Under the target
+
+The first load had reached 1,638,649 bytes with its largest language. It now has 1,471,915, and a browser test fails above 1,500,000. Nothing is put off to a later download.
+
+The second look had taken the compressor as given. But xz with four bits of context beat brotli by 4%, which showed that the byte before is what predicts code. Brotli can use that too, and every browser unpacks it. Google's encoder only never chooses it.
+
+| change | gain, in bytes | how measured |
+|---|---:|---|
+| the browser's Unicode normalisation, and the curve's table worked out at its first use | 68,100 | together, in the build. The table is 24,600 of that at least |
+| the copies of each generic function in order of size, and not of hash | 22,600 | alone |
+| then each function beside its likest, by the five-byte runs that they share | 17,100 | alone. Of that, 5,100 is from taking the libraries' functions whose names end alike as one family |
+| brotli's context from the high bits of the byte before, by the `brotli` crate | 19,000 | alone. The low bits gain 9,200 |
+| esbuild's minifier on each script and style sheet | 10,400 | those files |
+| `--low-memory-unused` and `--zero-filled-memory`; a second `-Oz` | 6,200; 2,000 | alone |
+| SQLite without foreign keys, `ANALYZE`, `REINDEX` and two smaller parts | under 7,700 | the C functions, by xz, with generated columns out too |
+| one serializer for each type, which both measures and writes | 6,200 | those functions, by xz |
+| skipping `dae-optimizing`; `remove-unused-brs`; blocks of 64 KiB | 1,500; 2,300; 2,000 | alone |
+| skipping `simplify-locals`; `merge-blocks`; `memory-packing` | 2,600; 700; 500 | alone |
+| `Store::write` with its commit outside the generic part | about 1,500 | the crate, by xz |
+
+**What failed, and wrong guesses.**
+
+- Normalising by the browser first gained nothing. `unicode-security` decomposes too, and the library picks its form at run time, so one caller keeps every table. The build now takes those two calls out of a copy, and our code makes them.
+- `--gufa` gains 3,300, and is left out, since it reasons about the whole program and the gain is small.
+- Inlining in MIR, to fold the copies that each `?` makes, cost 13,100 more.
+- Other orders of the functions: by shape with the constants masked gains 1,400 more; by shape alone, ignoring names, loses 24,900; the most called first loses 3,100; in order of first call loses 15,000.
+- The script that orders them first gained a third of what its prototype had. One function has no name, so every name was paired with its neighbour's size.
+- SQLite without generated columns links, and then calls every store damaged. Without `ATTACH` or `VACUUM` it does not link.
+
+**What it costs.** The build needs esbuild and the `brotli` crate's program, and edits copies of two more libraries. One is `curve25519-dalek`, where one line calls the library's own `create` in place of its constant. Dropping the table would have made every key and signature slower for good. Working it out takes 256 inversions once for each start, by estimate some milliseconds.
+An old browser may not know the newest characters' normal forms. Unicode never changes those of a character that it has.
+Neither the start nor the catch-up was timed again.
+
+**What is left.** Each `?` copies a 40-byte error up to three times, in some thousands of places. A boxed error would be the largest gain, and changes every `match` on one. `BTreeMap` is still 107 kB alone, and the page as one script would gain 11 kB.

@@ -68,7 +68,7 @@ Flushes and writes of 4 kB are then the largest part.
 
 A 25 MB file took over 30 s in a test, and the ciphers were blamed. In a lasting profile it is queued in 4 s. The test had a private window, where merely storing it took about 10 s.
 
-[The docs](../../../docs/worker/web-app.md#figures) have the catch-ups. The newest 50 pay for the app's start and WebTransport's further round trip, which on `geo` is more than the target leaves.
+[The docs](../../../docs/reference/web-app.md#figures) have the catch-ups. The newest 50 pay for the app's start and WebTransport's further round trip, which on `geo` is more than the target leaves.
 A first script timed "the newest 50" by the order of writing. Texts overtake files in the outbox, so it measured the overview.
 No run had a quiet machine. Two later ones on `geo`, at loads of 200 to 350, had the newest 50 after 6.5 and 5.5 s against 2.5 and 2.2, and the overview after 31 and 35 s against 26 and 28.
 

@@ -11,7 +11,7 @@ A model of `fleet.toml`'s skew gave the fullest swarm 39 GB against a mean of 25
 | One measure for both, as bytes plus a fixed amount for each shard | Rejected on paper. A swarm that has not reported has no bytes, and would be filled at once |
 | **Counts while swarms hold under 4 GB, and then bytes alone** | Chosen. Only a swarm with few shards and few bytes is filled at once. A heavy one is relieved by one move or swap at a time |
 
-A move never takes its receiver past the bound, so the sum of all excesses falls and nothing goes back and forth. A mailbox is [held to twice its quota](../storage/quota.md#dropped-mail), or no rule could work.
+A move never takes its receiver past the bound, so the sum of all excesses falls and nothing goes back and forth. On half-full disks a mailbox is [held to twice its quota](../storage/quota.md#dropped-mail), or no rule could work.
 
 ## Figures
 `on_the_fleets_skew_…`, in the planner's tests, fills 300 swarms day by day, with at most 10 GB in a mailbox.

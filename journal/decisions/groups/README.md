@@ -15,6 +15,7 @@
 - [A change that waited assumes nothing](intents.md)
 - [The poster shuts people out](who-is-out.md)
 - [A cheap waking for staff](cheap-waking.md)
+- [A log of the book's changes](book-log.md)
 - [Posting is not administering](posters.md)
 - [Checking a post's author](authors.md)
 - [What a stranger, or a former admin, can make a device do](strangers.md)

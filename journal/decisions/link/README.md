@@ -29,4 +29,5 @@
 - [Sketches: every photo legible before any is finished](sketches.md)
 - [Sketches before reports, and what was not shipped for the tails](reports-and-tails.md)
 - [Two leaks taken back, and the ends of a catch-up](ends-and-blocks.md)
+- [What the slowest workers wait for](what-the-slowest-wait-for.md)
 - [How a browser reaches its guard](browser-carriers.md)

@@ -84,6 +84,46 @@ A guard that keeps up has no beat, so rehearsals do not change.
 - **One loop for all links.** tokio is under a tenth of the profile, and a beat already skips most wakings. Not built.
 - **`sendmmsg`.** The time is in routing and in waking the reader, which it would not save. Not built.
 
+## Beats in a crowd, at a guard that keeps up
+
+In [the whole fleet](../testing/where-the-time-goes.md) the read guards' machines were short of packets, but no guard had a line, so only late timers could start a beat.
+This is what a capture showed for one of 300 staff who woke together on `mobile` and got 97 kB, on real processes.
+
+| for one waker | measured | floor |
+|---|---|---|
+| packets of mail, of which 66 were full | 71 | 71, at 1,332 bytes each |
+| the handshake, and the probe for the packet's size | 3.6 | 3 |
+| receipts and bare acknowledgments | 8.4 | 2 |
+| parity, copies and pulses | 0.7 | |
+| received: the handshake and onions; acknowledgments | 11; 21 | 9; 4 |
+| calls to send | 36 | 8 |
+
+So the packets down are within a tenth of their floor, and only fewer bytes can cut them much. Parity is no waste here, since it needs a window that a waker does not yet have. The waste is in calls and in acknowledgments.
+The fleet's "packets" are the kernel's count of UDP sends, in which a batch counts as one. So they are these calls, with those for followers and polls.
+
+`cargo test -p swarmpost-net --test links crowd:: -- --nocapture` wakes 400 workers within 0.8 s on a simulated clock, each for 90 kB in two flights of requests. CPU is free there, so the seconds show only what a change costs.
+
+| on `mobile` | seconds | calls | packets down | up |
+|---|---|---|---|---|
+| one waker at a time | 1.23 | 50 | 93 | 32 |
+| the crowd, with larger steps of bulk, as before | 1.28 | 28 | 93 | 33 |
+| A: the beat of a guard that is behind | 1.38 | 17 | 88 | 32 |
+| A, and an acknowledgment waits a whole beat for its receipt | 1.38 | 17 | 88 | 32 |
+| B: A, and an acknowledgment for ten packets | 1.38 | 16 | 88 | 24 |
+| A, and one for 16 packets or 40 ms | **2.17** | 19 | 92 | 21 |
+| B, with two beats a round trip; with six | 1.46; 1.30 | 14; 19 | 87; 89 | 24; 24 |
+| C: B, and a pass that sends nothing starts no beat | 1.32 | 17 | 89 | 25 |
+| **C with six beats,** and fewer acknowledgments only for links that begin in the crowd | 1.26 | 20 | 89 | 26 |
+
+On `geo` the last takes 4.27 s against 4.22, with 54 calls against 102. On `edge` it takes 9.92 s against 9.72, and saves next to nothing. It replaced the larger steps.
+An acknowledgment for ten packets costs a lone waker 6%, so calm links keep five. quinn cannot change that number later, and so a link that began in a crowd keeps ten for its life.
+
+On real processes the guard's CPU for a waker fell from 2.74, 2.80 and 2.78 ms to 2.58, 2.46 and 2.52. That is `storm` with 500 readers of 84 kB, in turn, with debug builds on four cores of a busy machine.
+The later build had other changes too. With only the beat and the acknowledgments switched, 2.70, 2.64 and 2.66 ms became 2.56, 2.40 and 2.54, and the middles and members did not change.
+A short rehearsal of `homecoming-text` gave the same figures on `geo` and `edge`, and none clearly worse in the crowded cell. `curious` printed the same. Neither has a crowd at one guard.
+
+Packets of 1,452 bytes would save four, but the search for that size costs two or three probes and their answers. That was not built.
+
 ## Left
 
 The door's words and knocks are still a fifth of the sends. A first window of ten packets makes a waker's mail three bursts, and packets under parity leave one at a time.

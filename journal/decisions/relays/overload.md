@@ -141,3 +141,56 @@ The patch has `surge` dial its links before it starves the guards, without which
 
 On a busy machine a debug build kept 0.68 and 0.32 as shipped, and 0.66 and 0.24 with the trial.
 It tells workers sooner, which is worth finishing, but serves hardly more. **It is not in use,** since its effect on read guards is untested. At ten times, a link has dozens of onions on their way before it hears anything, and the guard takes them all. Next would be a small limit on a send link's streams, which grows only while the guard keeps up.
+
+## Where a swamped guard's CPU goes
+
+A log of every packet, pass and onion at a send guard on a tenth of a core showed this, in a debug build. A pass is one turn of a link's task.
+
+| for each reply | at the peak, on 64 links | at ten times, on about 430 |
+|---|---|---|
+| full packets received | 2.3 to 2.6 | 2 to 5 |
+| small ones: acknowledgments and probes | 0.1 | 1 to 3 |
+| passes | 0.7 | 3 to 4 |
+| calls to send | 0.4 | 2 to 3 |
+
+The profile is flat in both. Reading and opening an onion's packets seems to be about half of its cost, so **no refusal at the guard can be cheap.** Only an onion that never leaves its worker is.
+Before a link hears anything it has sent five onions, and each acknowledgment lets five more go. The guard's own lag also makes its pongs late, so it holds onions for the middles, and pays a receipt for each.
+
+**The roofline.** At ten times the load, a guard has as much CPU for each link as 20 onions take at the peak, in a surge of 8 s. A share of 0.9 leaves two of those for everything else, which is about three passes.
+Telling a link to rest takes two or three passes, and a link that rests must be told again when it returns. So 0.9 needs one rest that outlasts the surge, and then service cannot be normal 3 s after it. By this estimate the two targets exclude each other at ten times.
+
+[One patch](../../experiments/overload-early-refusals.patch) has these trials, chosen by environment variables. It applies to `66b850fa`, and has `surge` dial its links before it starves the guards.
+
+| | |
+|---|---|
+| **shared** | A worker's link gives a guard's refusal to all its onions that have yet to leave, unless they are more urgent. It needs nothing new on the wire |
+| **booked** | The rests of the last section |
+| **line** | The guard empties its socket, and wakes links a few at a time, so that each has gathered packets |
+| **long beats** | A guard that stays late stretches its beat up to 300 ms |
+| **at once** | A link's own task refuses, in the packet that acknowledges. The worker reads that before it sends more, and a guard that is behind repeats no last packets |
+
+Each cell is the share of the peak, the percent that were prompt, and the p99 of those served in seconds. These are single runs of 6 s of a release build without LTO, five at a time on 32 cores.
+
+| | three times | ten times |
+|---|---|---|
+| as shipped | **0.63**; 62; 5.9 | a link was given up, and the run ended |
+| shared | 0.48; 83; 3.8 | 0.21; 34; 18.7 |
+| shared, booked | 0.46; 89; 2.5 | 0.22; 42; 16.8 |
+| shared, booked, line | 0.50; 95; 1.7 | 0.31; 54; 8.8 |
+| the same, refusing from 200 ms of lag, and never among a turn's first eight onions | 0.49; 92; 2.4 | 0.13; 20; 16.0, and 256 unanswered |
+| that, and long beats | 0.70; 45; 5.2 | 0.21; 37; 12.2 |
+| long beats with no line | 0.65; 53; 5.0 | 0.25; 26; 13.0 |
+
+The last trial came later, and has only single runs of 4 or 5 s, in a debug build on four cores of a busy machine.
+
+| | three times | ten times |
+|---|---|---|
+| as shipped, two runs | 0.69 and 0.74; 58 and 65; 5.7 and 4.8 | |
+| shared, booked, at once | 0.62; 76; 3.1 | 0.32; 73; 5.9 |
+| the same, and line | **0.70; 99; 1.1** | 0.36; 65; 8.9 |
+| the same, with a shorter step of the line, an earlier refusal and one lane | | 0.37; 66; 4.5 |
+
+**None is in use, and the target of 0.9 is missed.** Whatever tells workers sooner loses goodput at three times, since resting links leave the guard idle now and then, and return with single onions.
+All of them together keep the goodput, and were normal 1.2 s after the surge, which is the design to finish. But that is one run, the line also changes a read guard's storm, and its refusals do not yet spare a waker.
+
+A wrong guess was that long beats alone would restore the peak's batches. Replies come back one by one from different members, and at ten times the intake still took most of the CPU.

@@ -43,6 +43,20 @@ Equal requests share an answer, which is still newer than each of them. The memb
 
 The lab's book has no earlier leavers. After a year's 15,000, each of the day's 41 changed slots of the open shelf holds about 15 addresses, which is 20 kB more for every waker.
 
+## The guards' window in the fleet
+
+In a run of the whole fleet at `1231bd23`, 14 read guards were sampled every 4 s. Each sent about 8,000 onions, of which it first held 2,000 to 6,600.
+In the first 8 s the quickest sent 880 a second and the slowest 270, which would be [the least window](../testing/whole-fleet.md#changes) of 128 over half a second. Two guards on one machine differed threefold, and four still held new onions after 11 s.
+
+| least window | a text's longest wait in `crowded_fleet.rs`, s | newest mail's | a group's |
+|---|---|---|---|
+| **128**, as first measured | 0.73 | 1.3 | 8.8 |
+| 192 | 0.78 | 1.3 | 8.6 |
+| 256 | 0.94, which fails the test | 1.5 | 8.6 |
+
+It stays. A window is at its least only while pongs are late, so a queue stands somewhere, and a larger one would most likely only lengthen it. That was not tried on the fleet.
+The window grows and shrinks in proportion, so guards that share a machine never even out. Growth by a fixed step would mend that, but would not end that machine's storm sooner. Not built.
+
 ## Wrong guesses
 
 - **The record's read is slow because the record is large.** Building its pages is about 2% of a hot member's time.
@@ -54,8 +68,8 @@ The lab's book has no earlier leavers. After a year's 15,000, each of the day's 
 |---|---|---|
 | `storm-one-machine`, p99; failed fetches | half of 0.6.0's; under 2% | Met [earlier](beats.md): 9.0 to 9.7 s against 25 to 28; 1.6%. Not run again |
 | saved to follower, at a third of that CPU | 5 s | Met earlier: 1.2 s. The fleet's hot swarm broke it |
-| guards' goodput at 3 and 10 times | 0.9 of the peak | **Missed.** See [booked rests](overload.md#rests-that-are-booked) |
+| guards' goodput at 3 and 10 times | 0.9 of the peak | **Missed.** See [where the CPU goes](overload.md#where-a-swamped-guards-cpu-goes) |
 | a waking after changes | 9 onions, two round trips | 9 and two after enrolments. [11 and three](../groups/cheap-waking.md) after a revocation |
-| no hot swarm | | **Missed.** It needs read copies |
+| no hot swarm | | **Missed** here. [A later entry](../storage/hot-swarms.md) found other limits than the want of read copies |
 | a burning site; a stall | 10 s more; normal after 3 s | Met [earlier](failures-at-the-peak.md) |
 | `curious` | no more than before | Its output is the same with and without the first change above. It has no crowd, so it does not reach the second |

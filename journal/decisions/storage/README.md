@@ -16,6 +16,7 @@
 - [Serving after clean reboots](clean-stops.md)
 - [Noticing a lost leader, and choosing the next](failover.md)
 - [A quiet swarm: leaders spread, and a ring of watchers](quiet-swarms.md)
+- [What limits a hot swarm](hot-swarms.md)
 - [What a saturated node spends](saturation.md)
 - [Accepting a loss](histories.md)
 - [Restores and histories of maps](restores.md)

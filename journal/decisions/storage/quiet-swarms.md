@@ -77,7 +77,7 @@ Every voter must take, write and fsync each entry, so half of 0.6.0's cost needs
 
 ## Checks
 
-`failover` and `surge members --percent 5` passed on a very busy machine, the surge with 0.94 of its peak. 10,000 new seeds of the simulator passed on dd835a29. Of about 6,000 more, with the longer gathering, [one did not heal](../../bugs/N4700-blackout-at-birth-waits-for-the-operator.md).
+`failover` and `surge members --percent 5` passed on a very busy machine, the surge with 0.94 of its peak. 10,000 new seeds of the simulator passed on dd835a29. Of about 6,000 more, with the longer gathering, [one did not heal](../../bugs/N4700-failing-disk-forgets-its-witness.md).
 
 `power-cut` ran twice on four cores of that machine, with the driver up to 0.5 s late. No mail was lost, but 514 and 122 deliveries missed the five seconds, as on [starved cores before](#a-power-cut).
 Once those cores ran nothing else of ours, and the load had fallen from over 300 to 40, it passed with no violation. So did a1a3f176.

@@ -22,10 +22,17 @@ A drop frees the quota, but the log is cut only from its start, so the bytes sta
 |---|---|
 | Rewrite the log without dropped mail | It costs the disk time that mail lacks, and changes every copy's format. |
 | Count all mail against twice the quota | A flooder could then shut a mailbox for 14 days, even to orders, and its owner could do nothing. |
-| **Count dropped mail beyond one quota, against all but short messages** | Chosen. Files and long texts are 97% of the bytes. |
+| Count dropped mail beyond one quota, against all but short messages | Chosen at first. Files and long texts are 97% of the bytes. But 8 GB from a stranger kept files out for 14 days even on empty disks, which 0.6.0 never did. |
+| Forgive mail that was dropped unopened | A swarm cannot know that, and would have to be told who has had unwanted mail. |
+| Let the leader forgive a drop in its entry | It changes the log's format, and a disk that fills later could not take the forgiveness back. |
+| **The same count, but only while the logs take more than the disk has left** | Chosen. The bound is there for the disk, so it applies only when the disk needs it. |
 
 A ledger keeps what was dropped in lots of a sixteenth of the quota, each until its newest head expires. That counts up to 250 MB too much, and costs most mailboxes one pair of numbers.
 A newcomer's snapshot already calls such mail gone, so it counts each such entry as it replays the log. An empty mailbox is put to rest, and forgets what was dropped, only if that is under a thousandth of the quota.
 A group that changes its posting key is forgiven its dropped posts with the rest. After a loss two quotas of dropped mail are free, because mail that [goes again](../../bugs/N4034-dropped-mail-fills-quota.md) may be dropped twice.
 
-It costs this: somebody who sends a mailbox 8 GB keeps files out of it until they expire, where its owner could drop them before. Short messages are still bounded only by the [ration](../../bugs/K32-flood-fills-the-disks.md). Mail that was dropped before the upgrade is not counted.
+Half is where 0.6.0's ration began to refuse a fast flood's files, for every mailbox. So a stranger must now do as much to keep one owner from making room, and adding space ends it at once.
+The disk is asked only about a mailbox that is past twice its quota, so other mail pays nothing. Each member goes by its own disk, so with unequal disks a page's warning and the leader's answer can differ.
+
+It costs this: on disks with room, one mailbox can again take 40 GB, which [levelling](../directory/levelling.md) cannot spread. That stops when its member's logs equal the room left, which is later on a disk that many nodes share.
+At the [advised sizes](../../../docs/operator/sizing.md), a full node with a disk of its own is past half, so the bound holds there as before. Short messages are still bounded only by the [ration](../../bugs/K32-flood-fills-the-disks.md). Mail that was dropped before the upgrade is not counted.

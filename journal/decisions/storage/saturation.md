@@ -105,6 +105,8 @@ In turn with 492bff48, three times. The new side still had the roomier heap. The
 
 Every target is missed. With `crypto-mb`, by multiplying, the three ratios would be about 0.74, 0.80 and 0.75. NATS ran at 21,000 to 25,000 a second here, so the ratio shows no gain although our own rate rose.
 
+**[Later runs](../../checks/against-0.6.0.md#a-saturated-swarm) did not repeat these gains.** They gave 1.03, 1.00 and 0.98.
+
 ## The write-ahead ring
 
 [A prototype](../../experiments/write-ahead-ring.patch) wrote all of a node's shards to one file, directly. It gave 0.95 at saturation and 0.93 at the fleet's rate, and was worse at 11 KiB, where it writes every byte again.

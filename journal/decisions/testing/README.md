@@ -9,6 +9,7 @@
 - [Tests that passed, and then failed on the same commit](unsteady-tests.md)
 - [Why the web app's tests failed at random](unsteady-browser-tests.md)
 - [The simulator](simulator.md)
+- [A manual that can be read, or one that fits its budget](readable-manual.md)
 - [Taking the whole fleet to real machines](fleet.md)
 - [The whole fleet, a second time](whole-fleet.md)
 - [A lab that shows a storm, and where its time goes](storm.md)

@@ -70,7 +70,7 @@ Two later runs, of `60cd059f` and `c38a21b2`, shared the machine with eight deve
 | Two more of the page's tests, and one script | Faults of new features that had been mended meanwhile |
 | `systemd_is_told`, `used_id_blocks_move_posts`, `dns_name_never_tried`, `invite_serves_only_ipv4`, `a_network_starts_from_its_directory_…` | Each failed in one of the two runs. Load was blamed, [mostly wrongly](what-failed-at-random.md) |
 
-A run of `0368a3a7`, with its builds cached, took 18 min 30 s. It failed one script, which is [not traced](../../bugs/N4600-hand-over-did-not-end.md), and passed every other stage.
+A run of `0368a3a7`, with its builds cached, took 18 min 30 s. It failed one script, which was [traced later](../../bugs/N4600-hand-over-did-not-end.md), and passed every other stage.
 
 ## What to know
 

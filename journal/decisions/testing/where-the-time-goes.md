@@ -53,3 +53,47 @@ That is about twice what the formats need, and some of the excess is the mimes'.
 For 362 of those 398 the last message was a post to `all-staff`. A whole waker's read of those posts took 0.3 s once it was made. The time went before it, in waiting for that group's changed record.
 
 **A twentieth of the fleet hides this.** With the same share of every machine it has a twentieth of the load on the hot swarms, and took [3.4 s and 8.7 s](full-disks.md#a-twentieth-of-the-fleet) with a site burning.
+
+## The questions for the next runs
+
+One machine cannot put 40,000 readers on one swarm, and a twentieth of the fleet hides that swarm's load. So these need the same 71 machines, at about 116 core-hours each.
+
+1. With mimes that read once, and members that serve followers first, do the five seconds hold, and what is the catch-up's limit then?
+2. What do a smaller waking, cheaper hot reads and fuller packets gain together?
+
+## The answers
+
+Each column is one run of `fleet-staff`, on newly lent machines. The runs were not in turn on the same hosts, so they cannot rank small changes.
+
+| | `d9ba8582` | `1231bd23` | `e5df2050` |
+|---|---|---|---|
+| what was new | | Mimes read once. Members serve followers first, and bound their uplink | [The book's log](../groups/book-log.md), guards' beats in any crowd, and [a job for the replay record](../storage/hot-swarms.md) |
+| mimes' catch-up, median / p99, s | 14.0 / 26.3 | 10.3 / 16.8 | 13.2 / 17.6 |
+| whole wakers' | 13.2 / 24.8 | 9.8 / 18.1 | 12.5 / 19.7 |
+| own mail, photos included | 7.9 / 21.8 | 5.2 / 16.7 | 5.2 / 16.2 |
+| the groups' posts | 13.8 / 27.0 | 10.3 / 15.4 | 13.2 / 17.5 |
+| texts that reached a follower late; the worst wait, s | 1,039; 19 | none; 5.7 with its link's time | 12; 10.8 |
+| other violations | none | [one, the lab's](../../bugs/N4941-lab-delivers-an-own-post-early.md) | none |
+| sends on `mobile`, p99, s; attempts for each send | 1.2; 1.097 | 1.5; 1.133 | 2.6; 1.139 |
+| the largest member's heap, MB | 557 | 131 | 112 |
+| MB that a sampled member of the book sent in the storm | | 190 | 61 |
+| a read guards' machine in the storm: calls to send a second; percent idle | 33,000; 33 | 31,900; 26 | 19,100; 36 |
+| a read's mean wait at two members of `all-staff`, s | | 1.3; 2.2 | 2.3; 3.2 |
+| percent of the members' machines that their hosts took: before the storm; in it | 4 in it | 8; 10 | 26; 17 |
+| core-hours | 116 | 126 | 127 |
+
+**The first question.** The five seconds held once, and the hot members' memory is now bounded. Much of the first gain is the lab's, since the earlier mimes read every group twice.
+
+**The second question: together they gained no time.** The book's swarm sent a third of the bytes and the guards made two fifths fewer calls a second, but the median got worse. For 220 of the last 398 wakers the last message was still a post to `all-staff`.
+So the guards and the book were not the limit, and the hot members are. They share full machines with a hundred neighbours each, and the last run's hosts were the busiest.
+That very likely explains the slower median, but a regression in the last changes is not ruled out. On one quiet machine [the storm](../../checks/against-0.6.0.md) stood at 0.38 of 0.6.0's, where it had been 0.36.
+
+**The last run failed.** The ten late texts that the report names are in ten mailboxes, and none is `all-staff`. One members' machine had no core to spare for 25 s, with 47% of its time taken by its host in the storm. Another had none for 12 s, and lost 67%.
+The history was not kept, so nothing shows that the late texts were on those machines. No mail was lost, and all 960,456 sends were acknowledged.
+
+**Not traced.** Attempts for each send rose past their target of 1.10 between the first two runs.
+
+**A wasted run.** A run of `df243464` cost 110 core-hours and measured nothing. Its workers died while they wrote the book ([N5120](../../bugs/N5120-lab-drops-rows-of-the-book.md)), and nobody read their logs for eight minutes. The small trials had no book of the fleet's size.
+Read a workers' machine's log as soon as the backlogs begin to load.
+
+**The wrong guess** was that cheaper reads would take the hot swarm off the tail, so that read copies need not be built. Next are signatures off the hot member's thread, and then read copies.
