@@ -26,7 +26,7 @@ pub mod report;
 pub mod testimony;
 
 /// The level of the protocol. Every program on a network speaks the same one, and links refuse any other.
-pub const LEVEL: u8 = 8;
+pub const LEVEL: u8 = 9;
 
 /// The byte with which onions' payloads, and nodes' frames, begin.
 pub const VERSION: u8 = 2;
