@@ -4,20 +4,19 @@
 It needs libfaketime. The timer starts anew at the restore, so one short enough to sleep through could end before the verdict.
 """
 
-import glob
 import os
 
 from linked_kit import backup, from_backup, history
 from local_network import CONTROL, Worker, need, up, verdict
+from wrong_clock import wrong_clock
 
-need(library := glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1"), "there is no libfaketime")
 up()
 old, friend = Worker(), Worker()
 if not CONTROL:
     old("timer", friend.address, "1h").must()
 old("send", friend.address, "unsent", "--timeout", 0).must()
 file = backup(old)
-os.environ.update(LD_PRELOAD=library[0], FAKETIME="+2h", FAKETIME_DONT_FAKE_MONOTONIC="1")
+os.environ.update(wrong_clock("+2h"))
 need(history(old, friend.address), "its own device has deleted it")
 shown = [(line["text"], line["state"]) for line in history(from_backup(old, file), friend.address)]
 verdict(shown == [("unsent", "cancelled")], f"the restored device shows {shown}")

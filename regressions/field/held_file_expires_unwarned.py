@@ -1,16 +1,16 @@
 """A worker in low-data mode is warned of a held file that expires within four days, also if it was first seen under a longer retention.
 
-Promise: F8. With --clock, the retention is short throughout, but the device's clock was a month fast at that first fetch (needs faketime).
+Promise: F8. With --clock, the retention is short throughout, but the device's clock was a month fast at that first fetch (needs libfaketime).
 Control: the short retention and the right clock throughout.
 """
 
 import os
-import shutil
 import subprocess
 import sys
 import time
 
 from local_network import CONTROL, PROGRAM, ROOT, Worker, need, run, up, verdict
+from wrong_clock import wrong_clock
 
 BY_CLOCK = "--clock" in sys.argv
 RETENTION = 45
@@ -29,11 +29,7 @@ reader("low-data", "on").must()
 (ROOT / "map.pdf").write_bytes(os.urandom(50_000))
 sender("send", reader.address, "--file", ROOT / "map.pdf", "--wait").must()
 if BY_CLOCK and not CONTROL:
-    need(shutil.which("faketime"), "no faketime")
-    only_wall = {**os.environ, "DONT_FAKE_MONOTONIC": "1", "FAKETIME_DONT_FAKE_MONOTONIC": "1"}
-    subprocess.run(
-        ["faketime", "-f", "+30d", PROGRAM, "--home", reader.home, "fetch"], env=only_wall, capture_output=True
-    )
+    subprocess.run([PROGRAM, "--home", reader.home, "fetch"], env=os.environ | wrong_clock("+30d"), capture_output=True)
 else:
     reader("fetch").must()
 need(reader("history", "--waiting").lines("message"), "the file was not held")

@@ -12,7 +12,7 @@ from flowing import Flow
 from local_network import CONTROL, NET, each, need, verdict
 
 NEW, OLD = kit.PROGRAM, str(FOLDER / "last-release")
-hosts.call("strip", "-o", OLD, os.environ["SWARMPOST_0_6"])
+hosts.call("strip", "-o", OLD, os.environ["SWARMPOST_0_7"])
 UNIT = (Path(__file__).parents[2] / "deploy/swarmpost@.service").read_bytes()
 fleet = hosts.smallest()
 

@@ -1,6 +1,6 @@
 """A local network of several swarms, whose nodes are our own children."""
 
-from local_network import NET, Node, need, run
+from local_network import NET, Node, need, run, until_settled
 
 
 def swarms(nodes: int) -> tuple[list[list[Node]], list[Node]]:
@@ -10,7 +10,7 @@ def swarms(nodes: int) -> tuple[list[list[Node]], list[Node]]:
     every = [Node(settings.parent) for settings in sorted(NET.glob("nodes/*/node.toml"))]
     for node in every:
         node.start()
-    run("network", "status", "--wait", "90s").must()
+    until_settled()
     lines = {line["address"]: line for line in run("node", "list", "--json").must().lines("node")}
     grouped: dict[object, list[Node]] = {}
     for node in every:

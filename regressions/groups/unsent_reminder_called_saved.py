@@ -5,20 +5,18 @@ minutes fast. The clock is put right, every node is stopped, and the caller give
 --control: the clock is right throughout. Needs libfaketime.
 """
 
-import glob
 import subprocess
 import sys
 
 from local_network import CONTROL, NET, Worker, group, need, run, spawn, up, verdict, within
 from owner import owner_of
+from wrong_clock import wrong_clock
 
-shims = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
-need(shims, "no libfaketime")
 up()
 admin, member = Worker(), Worker()
 group("team", admin, [member])
 need(within(20, lambda: owner_of(admin.home) is None), "the home's owner stayed")
-clock = {"LD_PRELOAD": shims[0], "FAKETIME": "+0m" if CONTROL else "+5m", "DONT_FAKE_MONOTONIC": "1"}
+clock = wrong_clock("+0m" if CONTROL else "+5m")
 start = spawn(
     "--home", admin.home, "roll-call", "start", "team", "North road", "--wait", env=clock, stdout=subprocess.DEVNULL
 )

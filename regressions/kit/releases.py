@@ -1,4 +1,4 @@
-"""For checks of the upgrade: the last release, as $SWARMPOST_0_6, and the steps of the changelog for a local network."""
+"""For checks of the upgrade: earlier releases, and the steps of the changelog for a local network."""
 
 import os
 
@@ -6,11 +6,12 @@ import local_network as kit
 
 NEW = kit.PROGRAM
 OLD = os.environ.get("SWARMPOST_0_6", "")
-kit.need(OLD, "$SWARMPOST_0_6 names no build")
+LAST = os.environ.get("SWARMPOST_0_7", "")
+kit.need(OLD or LAST, "neither $SWARMPOST_0_6 nor $SWARMPOST_0_7 names a build")
 
 
 def up_old() -> None:
-    """Starts a network of the last release. Every command runs that release too, until `upgrade`."""
+    """Starts a network of 0.6.0. Every command runs that release too, until `upgrade`."""
     kit.PROGRAM = OLD
     kit.up()
 

@@ -9,7 +9,7 @@ import threading
 import time
 from contextlib import suppress
 
-from local_network import NET, ROOT, Node, Worker, need, run, spawn, up
+from local_network import NET, ROOT, Node, Worker, need, run, spawn, until_settled, up
 
 
 def network(count: int = 0) -> dict[str, list[Node]]:
@@ -22,7 +22,7 @@ def network(count: int = 0) -> dict[str, list[Node]]:
     nodes = [Node(settings.parent) for settings in sorted(NET.glob("nodes/*/node.toml"))]
     for node in nodes:
         node.start()
-    run("network", "status", "--wait", "60s").must()
+    until_settled()
     listed = {line["address"]: line for line in run("node", "list", "--json").must().lines("node")}
     kinds: dict[str, list[Node]] = {}
     for node in nodes:

@@ -16,7 +16,21 @@ import time
 from pathlib import Path
 from typing import Any
 
-from local_network import MEMORY, NET, ROOT, Node, Result, Worker, need, run, spare_address, spawn, up, within
+from local_network import (
+    MEMORY,
+    NET,
+    ROOT,
+    Node,
+    Result,
+    Worker,
+    need,
+    run,
+    spare_address,
+    spawn,
+    until_settled,
+    up,
+    within,
+)
 
 HOUR, DAY = 3600, 86400
 SHIM = ROOT / "clocks.so"
@@ -51,7 +65,7 @@ class World:
             member.env = {"CLOCK_STEPS": "1"}
         for node in self.nodes:
             node.start()
-        run("network", "status", "--wait", "60s").must()
+        until_settled()
         need(self.dials.was_read, "the nodes do not read the shim's clocks")
 
     def join(self, role: str, count: int) -> list[Node]:
@@ -78,7 +92,7 @@ class World:
             self.nodes.append(joined[-1])
             joined[-1].start()
         run("network", "admit", *(node.folder for node in joined), "--shared-address").must()
-        run("network", "status", "--wait", "90s").must()
+        until_settled()
         return joined
 
     def retire(self, nodes: list[Node]) -> None:

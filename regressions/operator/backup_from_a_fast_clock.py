@@ -1,21 +1,19 @@
 """The directory is backed up while its clocks are 25 s fast. They are put right, a loss is accepted, and mail is saved. Once that time has come, the
 directory alone goes back to the backup. Following the status must cost no mail. Promises: O14, O12, B1. Control: the clocks were right. It needs libfaketime."""
 
-import glob
 import signal
 import time
 
 from fleet import Machine, found, op, run, settle
 from local_network import CONTROL, ROOT, Worker, each, need, verdict, within
+from wrong_clock import wrong_clock
 
-need(library := glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1"), "there is no libfaketime")
 directory, _, storage = found()
 gone, clock = [word for machine in storage[:3] for word in ("--host", machine.name)], ROOT / "clock"
 clock.write_text("+0" if CONTROL else "+25")
 each(Machine.stop, directory)
 for machine in directory:
-    machine.env = {"LD_PRELOAD": library[0], "FAKETIME_TIMESTAMP_FILE": str(clock), "FAKETIME_CACHE_DURATION": "1"}
-    machine.env |= {"DONT_FAKE_MONOTONIC": "1", "NO_FAKE_STAT": "1"}
+    machine.env = wrong_clock(clock) | {"NO_FAKE_STAT": "1"}
 each(Machine.start, directory)
 op("node", "ready", "n1", "n2", "n3", "--wait", "20s")
 workers = each(lambda _: Worker(), range(6))

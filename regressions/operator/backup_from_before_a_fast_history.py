@@ -1,18 +1,17 @@
 """After a backup, a site whose clocks were all a day fast begins a new history. The clocks are put right, and everything is restored.
 `new-history` must work, and the worker must follow. Promise: O15. Control: the clocks were right. It needs libfaketime."""
 
-import glob
 import os
 
 from fleet import Machine, found, op, settle
 from local_network import CONTROL, Worker, each, need, verdict
+from wrong_clock import wrong_clock
 
-need(library := glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1"), "there is no libfaketime")
 machines = sum(found(), [])
 each(Machine.stop, machines, 20)
 each(Machine.back_up, machines)
 if not CONTROL:
-    os.environ.update(LD_PRELOAD=library[0], FAKETIME="+1d", FAKETIME_DONT_FAKE_MONOTONIC="1")
+    os.environ.update(wrong_clock("+1d"))
 each(Machine.start, machines)
 settle().must()
 op("network", "new-history", "--yes").must()

@@ -2,17 +2,16 @@
 as the guide says for an old copy of a folder. Its new address must be admitted, at worst by following `admit`'s advice. Promise: O18.
 Control: the clock was right. It needs libfaketime."""
 
-import glob
 import os
 import time
 
 from fleet import IP, Machine, found, op, settle
-from local_network import CONTROL, need, verdict
+from local_network import CONTROL, verdict
+from wrong_clock import wrong_clock
 
-need(library := glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1"), "there is no libfaketime")
 found()
 if not CONTROL:
-    os.environ.update(LD_PRELOAD=library[0], FAKETIME="+365d", FAKETIME_DONT_FAKE_MONOTONIC="1")
+    os.environ.update(wrong_clock("+365d"))
 node = Machine("late", "storage")
 os.environ.pop("LD_PRELOAD", None)
 op("network", "admit", node.folder).must()

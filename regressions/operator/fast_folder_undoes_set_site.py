@@ -4,17 +4,16 @@ from the fleet's map. A second operator corrects it. The first folder's next com
 --control: both clocks are right.
 """
 
-import glob
 import shutil
 
 from fleet import Machine, found, op, settle, spawn
 from local_network import CONTROL, NET, ROOT, each, need, verdict, within
+from wrong_clock import wrong_clock
 
-need(library := glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1"), "there is no libfaketime")
 directory, _, _ = found()
 first = {"SWARMPOST_OPERATOR": str(shutil.copytree(NET, ROOT / "first"))}
 if not CONTROL:
-    first |= {"LD_PRELOAD": library[0], "FAKETIME": "+10m", "FAKETIME_DONT_FAKE_MONOTONIC": "1"}
+    first |= wrong_clock("+10m")
 each(Machine.stop, directory)
 each(lambda one: one.back_up(keys=True), directory)
 each(Machine.start, directory)

@@ -12,7 +12,7 @@ from pathlib import Path
 
 import local_network as kit
 from images import copy_image
-from local_network import MEMORY, NET, PROGRAM, ROOT, Result
+from local_network import MEMORY, NET, PROGRAM, ROOT, SECONDS_MAX, Result
 
 IP = f"127.{random.randrange(64, 127)}.{random.randrange(256)}.{random.randrange(1, 255)}"
 BEGAN = time.monotonic()
@@ -146,6 +146,6 @@ def found(storage=5, relays=6, directory=3, program=PROGRAM, settings=("--expect
     for machine in machines:
         shutil.copy(NET / "network.toml", machine.folder)
         machine.start()
-    settle(program=program).must()
+    settle(f"{SECONDS_MAX}s", program).must()
     invite(program)
     return groups

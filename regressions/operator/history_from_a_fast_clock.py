@@ -1,15 +1,14 @@
 """A site whose clocks were all a day fast begins a new history. The clocks are put right, as SwarmpostClockWrong says. After the next restore of
 everything, `new-history` must work. Promise: O15. Control: the clocks were right. It needs libfaketime."""
 
-import glob
 import os
 
 from fleet import Machine, found, op, settle
 from local_network import CONTROL, Worker, each, need, verdict
+from wrong_clock import wrong_clock
 
-need(library := glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1"), "there is no libfaketime")
 if not CONTROL:
-    os.environ.update(LD_PRELOAD=library[0], FAKETIME="+1d", FAKETIME_DONT_FAKE_MONOTONIC="1")
+    os.environ.update(wrong_clock("+1d"))
 machines = sum(found(), [])
 op("network", "new-history", "--yes").must()
 os.environ.pop("LD_PRELOAD", None)

@@ -1,13 +1,12 @@
 """Everything is restored, and a monitor's folder sees that. `new-history` is run from a machine whose clock is 30 minutes slow; the guide
 allows an hour. The monitor's status must be Healthy again. Promise: O2. Control: the clock is right. It needs libfaketime."""
 
-import glob
 import sys
 
 from fleet import Machine, found, op, run, settle, spawn
 from local_network import CONTROL, PROGRAM, ROOT, each, need, verdict
+from wrong_clock import wrong_clock
 
-need(library := glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1"), "there is no libfaketime")
 machines = sum(found(), [])
 run("network", "monitor-key", ROOT / "monitor").must()
 
@@ -30,7 +29,7 @@ back_up("own")
 each(Machine.restore_image, machines)
 each(Machine.start, machines)
 need("gone back" in look().out, "the restore was not noticed")
-slow = {} if CONTROL else {"LD_PRELOAD": library[0], "FAKETIME": "-30m", "FAKETIME_DONT_FAKE_MONOTONIC": "1"}
+slow = {} if CONTROL else wrong_clock("-30m")
 need(spawn(PROGRAM, "network", "new-history", "--yes", env=slow, stdout=sys.stderr).wait() == 0, "no new history")
 own, monitors = settle("30s").code, look().code
 verdict(monitors == 0, f"the status exits {own} from the operator's folder, and {monitors} from the monitor's")

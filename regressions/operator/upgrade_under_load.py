@@ -1,4 +1,4 @@
-"""A loaded network of 0.6.0 is upgraded as CHANGELOG.md says. Older devices and a node that is left behind are refused, and a newer
+"""A loaded network of the last release is upgraded as CHANGELOG.md says. Older devices and a node that is left behind are refused, and a newer
 device is told that its guard is older. Nothing is lost, repeated or reordered, though every node and home is killed again and
 again in its first start. Promises: B1 to B3, R1, R2, R4, O7, O24. Control: no kills. Needs cc."""
 
@@ -11,7 +11,7 @@ from pathlib import Path
 from crew import Crew, Person
 from fleet import Machine, found, op, run, say, settle, spawn
 from local_network import CONTROL, PROGRAM, ROOT, each, need, verdict
-from releases import OLD
+from releases import LAST
 
 SHIM = ROOT / "kill_at.so"
 built = subprocess.run(["cc", "-shared", "-fPIC", "-o", SHIM, Path(__file__).with_name("kill_at.c"), "-ldl"])
@@ -50,8 +50,8 @@ def switch(person):
             kills.append(-signal.SIGKILL)
 
 
-machines = sum(found(program=OLD), [])
-people = [Person(OLD) for _ in range(6)]
+machines = sum(found(program=LAST), [])
+people = [Person(LAST) for _ in range(6)]
 admin, *members = people[:4]
 each(lambda member: member("contact", "add", "admin", admin.address).must(), members)
 admin("group", "create", "team", *(member.address for member in members), "--wait").must()
@@ -61,7 +61,7 @@ crew = Crew(people, people[:4]).start()
 time.sleep(8)
 
 crew.phase = "upgrade"
-op("network", "set", "--retention", "20d", program=OLD).must()
+op("network", "set", "--retention", "20d", program=LAST).must()
 early, refused = people[4], people[5]
 switch(early)
 with early.busy:
@@ -85,7 +85,7 @@ step("network", "status", "--wait", "60s")
 crew.phase = "switch"
 time.sleep(3)
 for person in random.sample(people, len(people)):
-    if person.program == OLD:
+    if person.program == LAST:
         switch(person)
         time.sleep(2)
 step("network", "set", "--retention", "14d", "--yes")
