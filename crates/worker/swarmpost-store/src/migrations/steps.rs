@@ -22,6 +22,8 @@ pub(crate) const STEPS: &[Step] = &[
     // And version 10.
     Step { schema: "", tallied: &[], convert: |_| Ok(()) },
     to_10::letters::STEP,
+    // Version 11 begins with the same tables too.
+    Step { schema: "", tallied: &[], convert: |_| Ok(()) },
 ];
 
 /// That of a store which has taken so many steps.
@@ -30,7 +32,8 @@ pub(crate) const fn version_after(steps: usize) -> u32 {
         ..=8 => 7,
         9 => 8,
         10 => 9,
-        _ => 10,
+        11 | 12 => 10,
+        _ => 11,
     }
 }
 
