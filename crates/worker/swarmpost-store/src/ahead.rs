@@ -1,8 +1,9 @@
 //! What has come before the cursor reached it: pages, the rows set aside for their items and for the gap before them,
 //! and the messages that are shown from them. Pages may be thrown away. The other two last until the cursor passes.
 
-use serde::{Serialize, de::DeserializeOwned};
-use swarmpost_base::{MailboxId, MessageId};
+use serde::{Deserialize, Serialize};
+use swarmpost_base::{MailboxId, MessageId, WallTime};
+use swarmpost_wire::mail::Page;
 
 use crate::display::Time;
 use crate::mailboxes::mailbox_id;
@@ -11,24 +12,36 @@ use crate::{Result, Row, Transaction};
 /// More than a mailbox can hold. A longer gap begins with items that are gone.
 const ROWS_RESERVED_MAX: i64 = 1 << 22;
 
+/// The sealed column of `pages_ahead`.
+#[derive(Serialize, Deserialize)]
+pub struct KeptPage {
+    /// As it came.
+    pub page: Page,
+    /// When its first item expires, by the device's clock.
+    pub expires_at: WallTime,
+    /// See [`Page::saved_at`].
+    #[serde(deserialize_with = "swarmpost_base::codec::or_default")]
+    pub saved_at: Vec<WallTime>,
+}
+
 /// See [`Transaction::ahead`].
 pub struct Ahead<'a>(pub(crate) &'a Transaction<'a>);
 
 impl Ahead<'_> {
-    /// Keeps the page that ends at number `through`.
-    pub fn keep(&self, mailbox: &MailboxId, through: u64, page: &impl Serialize) -> Result<()> {
-        let values = (mailbox.as_bytes(), number(through), self.0.seal(page));
+    /// Keeps a page.
+    pub fn keep(&self, mailbox: &MailboxId, kept: &KeptPage) -> Result<()> {
+        let values = (mailbox.as_bytes(), number(kept.page.next()), self.0.seal(kept));
         self.0.run("INSERT INTO pages_ahead VALUES (?, ?, ?)", values)
     }
 
     /// A mailbox's first page that ends after a number.
-    pub fn next<T: DeserializeOwned>(&self, mailbox: &MailboxId, after: u64) -> Result<Option<T>> {
+    pub fn next(&self, mailbox: &MailboxId, after: u64) -> Result<Option<KeptPage>> {
         let sql = "SELECT sealed FROM pages_ahead WHERE mailbox = ? AND through > ? ORDER BY through LIMIT 1";
         self.0.unseal_first(sql, (mailbox.as_bytes(), number(after)))
     }
 
     /// Its last.
-    pub fn last<T: DeserializeOwned>(&self, mailbox: &MailboxId) -> Result<Option<T>> {
+    pub fn last(&self, mailbox: &MailboxId) -> Result<Option<KeptPage>> {
         let sql = "SELECT sealed FROM pages_ahead WHERE mailbox = ? ORDER BY through DESC LIMIT 1";
         self.0.unseal_first(sql, [mailbox.as_bytes()])
     }
@@ -44,10 +57,10 @@ impl Ahead<'_> {
         Ok(keys.into_iter().map(mailbox_id).collect())
     }
 
-    /// Replaces the page that ends at number `through`.
-    pub fn replace(&self, mailbox: &MailboxId, through: u64, page: &impl Serialize) -> Result<()> {
+    /// Replaces the page that ends where this one does.
+    pub fn replace(&self, mailbox: &MailboxId, kept: &KeptPage) -> Result<()> {
         let sql = "UPDATE pages_ahead SET sealed = ? WHERE mailbox = ? AND through = ?";
-        self.0.run(sql, (self.0.seal(page), mailbox.as_bytes(), number(through)))
+        self.0.run(sql, (self.0.seal(kept), mailbox.as_bytes(), number(kept.page.next())))
     }
 
     /// Forgets its pages up to a number. Their rows and messages stay.

@@ -47,7 +47,7 @@ use swarmpost_base::Random;
 
 pub use account::Account;
 pub use addresses::PlainAddresses;
-pub use ahead::Ahead;
+pub use ahead::{Ahead, KeptPage};
 pub use answers::Answers;
 pub use conversations::{Among, Conversations};
 pub use copies::Copies;

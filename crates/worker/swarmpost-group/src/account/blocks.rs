@@ -20,6 +20,7 @@ pub struct Decision {
     /// It holds for the items after this number, which its device had yet to judge.
     pub after: u64,
     /// But a block spares those after the first number and through the second, which its device had shown ahead.
+    /// Only earlier releases set it. A block now begins after those.
     pub spared: (u64, u64),
     /// The mailbox's mark of its last loss. Under another, the numbers may be other items'.
     pub loss: Option<[u8; 8]>,

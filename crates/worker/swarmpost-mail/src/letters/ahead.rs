@@ -11,7 +11,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{MailboxId, PublicKey, WallTime};
 use swarmpost_map::EpochName;
-use swarmpost_store::{Body, Keys, Mailbox, Phase, Record, Setting};
+use swarmpost_store::{Body, KeptPage, Keys, Mailbox, Phase, Record, Setting};
 use swarmpost_wire::mail::{Cursor, Item, ItemId, Page, Range};
 
 use crate::letters::display::Timing;
@@ -40,17 +40,6 @@ fn fork_of(mailbox: &MailboxId) -> Setting<Fork> {
 
 fn expiry_of(tx: &Tx, page: &Page) -> WallTime {
     tx.wall() + Duration::from_secs(page.expires_in_seconds.into())
-}
-
-type Kept = (Page, Times);
-
-#[derive(Serialize, Deserialize)]
-struct Times {
-    /// That of the page's first item, by the device's clock.
-    expires_at: WallTime,
-    /// See [`Page::saved_at`].
-    #[serde(deserialize_with = "swarmpost_base::codec::or_default")]
-    saved_at: Vec<WallTime>,
 }
 
 /// What a device holds of a mailbox beyond its cursor.
@@ -109,9 +98,9 @@ impl Incoming<'_> {
     /// What is held beyond a mailbox's cursor. Pages that another process has read into are forgotten.
     pub fn ahead(&self, name: &MailboxId) -> Result<Option<Ahead>> {
         let ahead = self.0.db.ahead();
-        while let Some((first, _)) = ahead.next::<Kept>(name, 0)? {
+        while let Some(KeptPage { page: first, .. }) = ahead.next(name, 0)? {
             if first.after > self.0.db.mailboxes().get(name)?.cursor.number {
-                let last = ahead.last::<Kept>(name)?.map_or(first.cursor(), |(last, _)| last.cursor());
+                let last = ahead.last(name)?.map_or(first.cursor(), |last| last.page.cursor());
                 return Ok(Some(Ahead { first: first.range(), last }));
             }
             ahead.discard(name, first.next())?;
@@ -127,17 +116,14 @@ impl Incoming<'_> {
     pub fn keep_ahead(&self, name: &MailboxId, page: &Page, epochs: Vec<EpochName>) -> Result<bool> {
         let (tx, ahead, mut mailbox) = (self.0, self.0.db.ahead(), self.0.db.mailboxes().get(name)?);
         let (cursor, next) = (mailbox.cursor.number, page.next());
-        let overlaps = ahead.next::<Kept>(name, page.after)?.is_some_and(|(other, _)| other.after < next);
+        let overlaps = ahead.next(name, page.after)?.is_some_and(|other| other.page.after < next);
         if page.after <= cursor || overlaps || i64::try_from(next).is_err() {
             return Ok(false);
         } else if next == page.after {
-            return Ok(ahead.last::<Kept>(name)?.is_some_and(|(last, _)| last.next() == next));
+            return Ok(ahead.last(name)?.is_some_and(|last| last.page.next() == next));
         }
-        ahead.keep(
-            name,
-            next,
-            &(page, Times { expires_at: expiry_of(tx, page), saved_at: page.saved_at.clone() }),
-        )?;
+        let (expires_at, saved_at) = (expiry_of(tx, page), page.saved_at.clone());
+        ahead.keep(name, &KeptPage { page: page.clone(), expires_at, saved_at })?;
         tx.set_setting(fork_of(name), &Fork { epochs, first_new: None })?;
         tx.tell(|feature| feature.page_came(tx, &mailbox, page))?;
         let known = ahead.reserve(name, cursor, next)?;
@@ -197,8 +183,8 @@ impl Incoming<'_> {
     /// How many items are still to come once the cursor has passed a page. One of a backlog knows only of its own slice.
     pub(crate) fn waiting_after(&self, mailbox: &Mailbox, page: &Page) -> Result<u64> {
         let cursor = mailbox.cursor.number;
-        Ok(match self.0.db.ahead().next::<Kept>(&mailbox.name, cursor)? {
-            Some((held, _)) if self.1 == Source::Backlog => {
+        Ok(match self.0.db.ahead().next(&mailbox.name, cursor)? {
+            Some(KeptPage { page: held, .. }) if self.1 == Source::Backlog => {
                 let fetched = page.next().min(held.after).saturating_sub(cursor);
                 mailbox.waiting.saturating_sub(fetched).max(held.after.saturating_sub(page.next()))
             }
@@ -226,8 +212,8 @@ impl Incoming<'_> {
     /// Moves the cursor past the page that was kept ahead and starts just `after` a number, if there is one.
     pub fn pass_ahead(&self, name: &MailboxId, after: u64) -> Result<Option<(Page, Digests)>> {
         let ahead = self.0.db.ahead();
-        let Some((page, Times { expires_at, saved_at })) =
-            ahead.next::<Kept>(name, 0)?.filter(|(page, _)| page.after == after)
+        let Some(KeptPage { page, expires_at, saved_at }) =
+            ahead.next(name, 0)?.filter(|kept| kept.page.after == after)
         else {
             return Ok(None);
         };
@@ -257,7 +243,7 @@ impl Incoming<'_> {
         let mut after = 0;
         while self.is_in_group(name)? == Some(false)
             && !self.0.db.mailboxes().is_reading(name)?
-            && let Some((page, _)) = self.0.db.ahead().next::<Kept>(name, after)?
+            && let Some(KeptPage { page, .. }) = self.0.db.ahead().next(name, after)?
         {
             if let Some(first) = page.items.first() {
                 return Ok(Some(first.item_id()));
@@ -277,9 +263,7 @@ impl Incoming<'_> {
         let mut awaited = Vec::new();
         for name in self.0.db.ahead().stranded()? {
             if self.awaited_expiry(&name)?.is_some() {
-                awaited.extend(
-                    self.0.db.ahead().next::<Kept>(&name, 0)?.map(|(_, times)| (name, times.expires_at)),
-                );
+                awaited.extend(self.0.db.ahead().next(&name, 0)?.map(|kept| (name, kept.expires_at)));
             }
         }
         Ok(awaited)
@@ -301,7 +285,7 @@ impl Incoming<'_> {
     /// Hears of a new mark of loss. What is held ahead is in doubt, unless it came under that mark.
     pub(crate) fn doubt_ahead(&self, name: &MailboxId, page: &Page) -> Result<()> {
         let ahead = self.0.db.ahead();
-        let is_of_it = ahead.next::<Kept>(name, 0)?.is_some_and(|(first, _)| first.loss == page.loss);
+        let is_of_it = ahead.next(name, 0)?.is_some_and(|first| first.page.loss == page.loss);
         if self.1 == Source::Backlog || is_of_it { Ok(()) } else { Ok(ahead.doubt(name)?) }
     }
 
@@ -352,7 +336,7 @@ impl Incoming<'_> {
         let (tx, name) = (self.0, &mailbox.name);
         let first = tx.db.ahead().release(name, mailbox.cursor.number)?;
         tx.pass_unmet(name, first.unwrap_or(AFTER_ALL))?;
-        let is_held = || tx.db.ahead().next::<Kept>(name, mailbox.cursor.number).map(|page| page.is_some());
+        let is_held = || tx.db.ahead().next(name, mailbox.cursor.number).map(|page| page.is_some());
         if is_end && !is_held()? { tx.history_differs(name, awaited) } else { Ok(()) }
     }
 }
@@ -380,15 +364,21 @@ impl Tx<'_> {
                         (opened.from.0, opened.message.unwrap_or(item.id)) == (record.from, record.id)
                     })
             };
-            while let Some((mut page, times)) = ahead.next::<Kept>(&name, after)? {
-                after = page.next();
-                if page.items.iter_mut().filter(is_it).map(|item| item.body = Bytes::new()).count() > 0 {
-                    ahead.replace(&name, after, &(page, times))?;
+            while let Some(mut kept) = ahead.next(&name, after)? {
+                after = kept.page.next();
+                if kept.page.items.iter_mut().filter(is_it).map(|item| item.body = Bytes::new()).count() > 0 {
+                    ahead.replace(&name, &kept)?;
                     self.db.sent().echoed(conversation, record.id, None)?;
                 }
             }
         }
         Ok(())
+    }
+
+    /// The number of the last item that the device has come to, by its cursor or ahead of it.
+    pub(crate) fn last_reached(&self, mailbox: &Mailbox) -> Result<u64> {
+        let ahead = self.db.ahead().last(&mailbox.name)?.map_or(0, |last| last.page.next());
+        Ok(mailbox.cursor.number.max(ahead))
     }
 
     /// How many of a mailbox's messages have been shown, and wait for its cursor.
@@ -399,8 +389,8 @@ impl Tx<'_> {
     /// How many of a mailbox's items have yet to be seen. Some that are still to come may have been shown out of turn.
     pub(crate) fn unseen(&self, mailbox: &Mailbox) -> Result<u64> {
         let (ahead, name) = (self.db.ahead(), &mailbox.name);
-        let first = if mailbox.waiting > 0 { ahead.next::<Kept>(name, 0)? } else { None };
-        let row = first.map_or(Ok(None), |(page, _)| ahead.row_for(name, page.after.saturating_add(1)))?;
+        let first = if mailbox.waiting > 0 { ahead.next(name, 0)? } else { None };
+        let row = first.map_or(Ok(None), |kept| ahead.row_for(name, kept.page.after.saturating_add(1)))?;
         let shown = row.map_or(Ok(0), |row| ahead.early(name, row).map(|rows| rows.len()))?;
         Ok(mailbox.waiting.saturating_sub(shown as u64))
     }

@@ -10,7 +10,6 @@ use swarmpost_base::{MailboxId, PublicKey, WallTime};
 use swarmpost_envelope::{Address, Content, Opened};
 use swarmpost_group::account::{AccountState, Came, Decision, Decisions, Fact, Subject};
 use swarmpost_store::{Keys, Left, Mailbox, Setting};
-use swarmpost_wire::mail::Page;
 
 use crate::letters::crowding::{is_among, joined};
 use crate::letters::take::{Arrival, short_hash};
@@ -150,7 +149,9 @@ impl Tx<'_> {
         is_blocked: bool,
     ) -> Result<Vec<Fact>> {
         let mut facts = Vec::new();
-        for Mailbox { name, keys, cursor, counted_through, loss, .. } in self.db.mailboxes().all()? {
+        for mailbox @ Mailbox { name, keys, cursor, counted_through, loss, .. } in
+            self.db.mailboxes().all()?
+        {
             let mut decisions = self.decisions(&person, &name)?;
             let is_concerned = match keys {
                 Keys::Group(group) => self.groups().may_have_posted(&group, &Address(person))?,
@@ -161,16 +162,12 @@ impl Tx<'_> {
             }
             // A flood that waits in the swarm has not been judged.
             let left = self.first_crowded_out(&name)?.map_or(u64::MAX, |first| first.saturating_sub(1));
-            let (after, ahead) = (cursor.number.max(counted_through).min(left), self.db.ahead());
-            let pages: [Option<(Page, WallTime)>; 2] =
-                [ahead.next(&name, cursor.number)?, ahead.last(&name)?];
-            let spared = match pages {
-                [Some((first, _)), Some((last, _))] if is_blocked => (first.after, last.next()),
-                _ => (0, 0),
-            };
+            // Mail that was shown ahead of a backlog came before the block, and so did all of that backlog.
+            let reached = if is_blocked { self.last_reached(&mailbox)? } else { cursor.number };
+            let after = reached.max(counted_through).min(left);
             let stamps = self.setting(of(LAST_WRITTEN, &name))?.unwrap_or_default();
             let last_written = stamps.get(&person).copied().filter(|_| !is_blocked).unwrap_or_default();
-            decisions.0.insert(Decision { version, is_blocked, after, spared, loss, last_written });
+            decisions.0.insert(Decision { version, is_blocked, after, spared: (0, 0), loss, last_written });
             facts.push(Fact::Blocks { person, mailbox: name, decisions });
         }
         Ok(facts)
@@ -214,11 +211,14 @@ impl Tx<'_> {
             for block in blocks.into_values() {
                 let made_at = WallTime(block.version);
                 let after = match is_own && self.last_sync()?.is_some_and(|at| at < made_at) {
-                    true => Some(mailbox.cursor.number).filter(|number| *number > block.after),
+                    true => Some(self.last_reached(&mailbox)?).filter(|number| *number > block.after),
                     false => self.devices().last_shown(&person, &mailbox, block.after, made_at)?,
                 };
-                let moved = after.map(|after| Decisions([Decision { after, ..block }].into()));
-                self.share(moved.map(|decisions| Fact::Blocks { person, mailbox: name, decisions }))?;
+                if let Some(after) = after {
+                    let decisions = Decisions([Decision { after, ..block }].into());
+                    self.share([Fact::Blocks { person, mailbox: name, decisions }])?;
+                    self.recall_spared_mail(&person, &name)?;
+                }
             }
         }
         Ok(())

@@ -8,8 +8,7 @@ fn a_deleted_message_leaves_the_page_that_was_kept_ahead_and_the_rest_is_deliver
     let items = device.texts(2..=4);
     device.keep(1, items.clone());
     device.with(|tx| tx.delete(device_row(tx, 3)));
-    let (kept, ..): (Page, WallTime, Vec<WallTime>) =
-        device.with(|tx| Ok(tx.db.ahead().last(&device.mailbox())?)).unwrap();
+    let kept = device.with(|tx| Ok(tx.db.ahead().last(&device.mailbox())?)).unwrap().page;
     assert_eq!(
         kept.items,
         [items[0].clone(), Item { body: Bytes::new(), ..items[1].clone() }, items[2].clone()]

@@ -1,4 +1,5 @@
 mod ahead;
+mod blocks;
 mod costs;
 mod deleting;
 mod deliveries;

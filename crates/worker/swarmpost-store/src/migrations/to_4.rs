@@ -82,7 +82,9 @@ mod tests {
         }
         tx.migrate().and_then(|()| tx.check_integrity()).unwrap();
 
-        assert_eq!(tx.ahead().last::<String>(&mailbox).unwrap().as_deref(), Some("page"));
+        let page = tx
+            .unseal_first::<String>("SELECT sealed FROM pages_ahead WHERE mailbox = ?", [mailbox.as_bytes()]);
+        assert_eq!(page.unwrap().as_deref(), Some("page"));
         assert_eq!(tx.ahead().row_for(&mailbox, 18).unwrap(), Some(Row(8)));
         let [_, latest] = tx.ahead().times_around(&mailbox, Row(8)).unwrap();
         let shown: Vec<i64> = tx.column("SELECT display FROM messages ORDER BY row", []).unwrap();
