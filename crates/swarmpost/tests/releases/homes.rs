@@ -9,7 +9,7 @@ use swarmpost_map::NodeRole;
 use swarmpost_wire::mail::{Item, ItemKind, Page};
 use tempfile::TempDir;
 
-use crate::{nodes::Nodes, unpack};
+use crate::{RELEASES, nodes::Nodes, unpack};
 
 const HALF_SENT: Row = Row(7);
 const QUEUED: Row = Row(8);
@@ -106,9 +106,8 @@ fn assert_that_bob_gets_everything(folder: &TempDir) {
 
 #[test]
 fn queued_half_sent_held_and_waiting_mail_all_arrives_once_after_the_upgrade() {
-    for release in ["0.1.0-homes", "0.2.0-homes", "0.3.0-homes", "0.4.0-homes", "0.5.0-homes", "0.6.0-homes"]
-    {
-        assert_that_bob_gets_everything(&unpack(release));
+    for release in &RELEASES[1..] {
+        assert_that_bob_gets_everything(&unpack(&format!("{release}-homes")));
     }
 }
 

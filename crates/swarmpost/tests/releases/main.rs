@@ -20,7 +20,7 @@ use tempfile::TempDir;
 
 use crate::nodes::Nodes;
 
-const RELEASES: [&str; 7] = ["0.1.0-pre", "0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0"];
+const RELEASES: [&str; 8] = ["0.1.0-pre", "0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0"];
 
 /// The duties of a release's relays, in the order of their numbers.
 fn duties(release: &str) -> Vec<Duty> {

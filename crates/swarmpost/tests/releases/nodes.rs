@@ -22,6 +22,8 @@ use swarmpost_wire::mail::{Fetch, Item, ItemKind, Op, PartRange, Reply, Request}
 use swarmpost_wire::peer::{Back, CircuitId, Forward, PeerFrame};
 
 const STEP: Duration = Duration::from_millis(5);
+/// From this level on, a directory notices that its unpacked files are a copy, and waits for the operator.
+const NOTICES_COPIES: u32 = 8;
 
 pub struct Nodes {
     services: BTreeMap<NodeId, Box<dyn Service>>,
@@ -44,8 +46,11 @@ impl Nodes {
         let operator = Operator::open(folder).unwrap();
         let now = Now::new(Moment(1), WallTime(u64::MAX / 2));
         let (mut services, mut network) = (BTreeMap::new(), operator.genesis.blank());
+        let cached = std::fs::read(folder.join("nodes/n1/data/map")).unwrap();
+        let must_resume =
+            network.updated(&cached).unwrap().unwrap().roster.policy.feature_level >= NOTICES_COPIES;
         // A directory that has restarted signs nothing until it has heard from the rest, and a swarm asks it in turn.
-        let runs = |of: NodeRole| of != NodeRole::Relay || role == NodeRole::Directory;
+        let runs = |of: NodeRole| of != NodeRole::Relay || role == NodeRole::Directory || must_resume;
         for (node, card) in operator.genesis.numbered_nodes().filter(|(_, card)| runs(card.role)) {
             let home = folder.join(format!("nodes/{node}"));
             // A node that has retired is not in the archive.
@@ -82,6 +87,9 @@ impl Nodes {
             .collect();
         let mut nodes = Self { services, operator, network, now, events, calls: Vec::new(), role };
         nodes.run(Duration::from_secs(10));
+        if must_resume {
+            assert_eq!(nodes.administer(&admin::Request::Resume), admin::Response::Done);
+        }
         assert!(nodes.all().iter().all(|node| nodes.services[node].report(nodes.now).ready));
         nodes
     }
@@ -155,7 +163,8 @@ impl Nodes {
 
     /// The leader's answer.
     pub fn administer(&mut self, request: &admin::Request) -> admin::Response {
-        for node in self.all() {
+        let is_directory = |node: &&NodeId| self.network.roster.nodes[node].role == NodeRole::Directory;
+        for &node in self.services.keys().filter(is_directory) {
             let (caller, request) = (self.operator.key.public(), request.to_call());
             self.events.push((node, Event::Called { call: CallId(0), caller, request }));
         }
@@ -220,6 +229,7 @@ fn every_storage_node_starts_from_its_old_index_if_that_is_of_todays_format() {
         ("0.4.0", true),
         ("0.5.0", true),
         ("0.6.0", true),
+        ("0.7.0", true),
     ] {
         let folder = crate::unpack(release);
         let nodes = Nodes::open(&folder.path().join("network"), NodeRole::Storage);

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use swarmpost_map::NodeRole;
 
-use crate::{bob, chat_at, from_ann, nodes::Nodes, unpack};
+use crate::{RELEASES, bob, chat_at, from_ann, nodes::Nodes, unpack};
 
 fn files(folder: &Path) -> Vec<PathBuf> {
     let paths = folder.read_dir().unwrap().map(|entry| entry.unwrap().path());
@@ -16,7 +16,7 @@ fn files(folder: &Path) -> Vec<PathBuf> {
 
 #[test]
 fn compacted_and_patched_logs_serve_their_mail_and_tombstones_stay() {
-    for release in ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0"] {
+    for release in &RELEASES[1..] {
         let folder = unpack(&format!("{release}-worn"));
         let network = folder.path().join("network");
         let named = |part: &str| {

@@ -1,5 +1,6 @@
 //! Groups that the released program made, on the network that it left. `releases/make-groups` says what had been done.
 
+mod corrected;
 mod seasoned;
 mod shut_out;
 mod staffed;
@@ -37,11 +38,17 @@ fn readdress(folder: &Path, memory: &Path) -> Vec<String> {
 }
 
 /// Starts the released nodes' folders with this program, at new addresses, and admits middles if need be.
-async fn upgraded(folder: &Path, memory: &Path, lacks_middles: bool) -> LocalNetwork {
+async fn upgraded(folder: &Path, memory: &Path, release: &str) -> LocalNetwork {
     let cards = readdress(folder, memory);
     let mut network = LocalNetwork::open(folder, Path::new(PROGRAM)).unwrap();
     start_renumbered(&mut network, folder, cards).await;
-    if lacks_middles {
+    // Such a directory notices that its unpacked files are a copy.
+    if release >= "0.7.0" {
+        let resumed =
+            Command::new(PROGRAM).args(["network", "resume", "--yes", "--dir"]).arg(folder).output().unwrap();
+        assert!(resumed.status.success(), "{resumed:?}");
+    }
+    if release == "0.1.0" {
         let cards = [(); 2].map(|()| network.add_node(NodeRole::Relay).unwrap().1);
         network.operator.ask(&Request::AdmitAs(Duty::Middle, cards.into())).await.unwrap();
     }
@@ -79,8 +86,7 @@ fn unpack(name: &str) -> TempDir {
 fn released(release: &str) -> ([TempDir; 2], LocalNetwork, [Worker; 6]) {
     let (folder, memory) = (unpack(&format!("{release}-groups")), TempDir::new_in("/dev/shm").unwrap());
     let runtime = tokio::runtime::Runtime::new().unwrap();
-    let network =
-        runtime.block_on(upgraded(&folder.path().join("network"), memory.path(), release == "0.1.0"));
+    let network = runtime.block_on(upgraded(&folder.path().join("network"), memory.path(), release));
     let workers = ["ann", "ann-backup", "bob", "carol", "dan", "erin"].map(|name| {
         let worker = Worker {
             home: folder.path().join(name),
@@ -104,7 +110,7 @@ fn state(worker: &Worker, name: &str) -> (String, u64) {
 #[test]
 fn groups_with_records_keep_their_posts_and_queued_changes() {
     std::thread::scope(|scope| {
-        for release in ["0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0"] {
+        for release in ["0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0"] {
             scope.spawn(|| assert_that_posts_and_changes_are_kept(release));
         }
     });

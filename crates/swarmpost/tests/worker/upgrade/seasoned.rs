@@ -11,7 +11,7 @@ use tempfile::TempDir;
 use super::{state, unpack, upgraded};
 use crate::harness::*;
 
-const ARCHIVES: [&str; 3] = ["0.4.0-seasoned", "0.5.0-seasoned", "0.6.0-seasoned"];
+const ARCHIVES: [&str; 4] = ["0.4.0-seasoned", "0.5.0-seasoned", "0.6.0-seasoned", "0.7.0-seasoned"];
 const DEVICES: [&str; 5] = ["ann", "spare", "bob", "carol", "dan"];
 
 pub(super) fn device(folder: &TempDir, name: &str) -> Worker {
@@ -25,7 +25,7 @@ pub(super) fn device(folder: &TempDir, name: &str) -> Worker {
 pub(super) fn running(archive: &str) -> (TempDir, TempDir, LocalNetwork) {
     let (folder, memory) = (unpack(archive), TempDir::new_in("/dev/shm").unwrap());
     let runtime = tokio::runtime::Runtime::new().unwrap();
-    let network = runtime.block_on(upgraded(&folder.path().join("network"), memory.path(), false));
+    let network = runtime.block_on(upgraded(&folder.path().join("network"), memory.path(), archive));
     (folder, memory, network)
 }
 
@@ -76,7 +76,9 @@ fn assert_that_devices_show_the_same(archive: &str) {
 
 #[test]
 fn a_released_backup_brings_back_the_saved_mail_and_the_contacts() {
-    ["0.5.0-seasoned", "0.6.0-seasoned"].into_iter().for_each(assert_that_the_backup_restores);
+    ["0.5.0-seasoned", "0.6.0-seasoned", "0.7.0-seasoned"]
+        .into_iter()
+        .for_each(assert_that_the_backup_restores);
 }
 
 fn assert_that_the_backup_restores(archive: &str) {

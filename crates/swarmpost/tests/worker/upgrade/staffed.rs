@@ -9,7 +9,7 @@ use super::seasoned::{assert_kept, device, lines, running};
 use super::unpack;
 use crate::harness::*;
 
-const ARCHIVE: &str = "0.6.0-staffed";
+const ARCHIVES: [&str; 2] = ["0.6.0-staffed", "0.7.0-staffed"];
 
 fn said(folder: &TempDir, device: &str, command: &str) -> Option<Vec<Value>> {
     fs::read(folder.path().join("said").join(device).join(command)).ok().map(|text| lines(&text))
@@ -23,14 +23,21 @@ fn assert_that_the_board_is_kept(folder: &TempDir, registrar: &Worker) {
     let then = said(folder, "registrar", "roll-call board").unwrap();
     let now = registrar.json(&["roll-call", "board"]);
     assert_eq!(now[0]["call"]["text"], "Leave by the south road");
-    assert_kept(&entry(&then, "bob"), &entry(&now, "bob"), "Bob's call for help");
+    let mut bobs = entry(&then, "bob");
+    // Bob gets the correction when he connects.
+    bobs.as_object_mut().unwrap().retain(|field, _| field != "version" && field != "behind");
+    assert_kept(&bobs, &entry(&now, "bob"), "Bob's call for help");
     assert_eq!(entry(&now, "ann")["answered_at"], entry(&then, "ann")["answered_at"]);
     assert_eq!(entry(&now, "erin")["state"], "silent");
 }
 
 #[test]
 fn each_device_shows_what_the_release_showed() {
-    let folder = unpack(ARCHIVE);
+    ARCHIVES.into_iter().for_each(assert_that_devices_show_the_same);
+}
+
+fn assert_that_devices_show_the_same(archive: &str) {
+    let folder = unpack(archive);
     for name in ["registrar", "ann", "laptop", "bob", "carol", "olga"] {
         let device = device(&folder, name);
         for command in ["contact list", "group list", "staff list", "history", "history Water", "history Ann"]
@@ -45,7 +52,15 @@ fn each_device_shows_what_the_release_showed() {
 
 #[test]
 fn what_was_owed_arrives_and_those_who_were_shut_out_stay_out() {
-    let (folder, _memory, network) = running(ARCHIVE);
+    std::thread::scope(|scope| {
+        for archive in ARCHIVES {
+            scope.spawn(|| assert_that_what_was_owed_arrives(archive));
+        }
+    });
+}
+
+fn assert_that_what_was_owed_arrives(archive: &str) {
+    let (folder, _memory, network) = running(archive);
     let invite = network.invite_file();
     let rejoin = ["rejoin", "--invite", invite.to_str().unwrap()];
     let [registrar, ann, laptop, bob, carol, erin, olga, dan, lost] =
