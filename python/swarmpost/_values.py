@@ -181,6 +181,8 @@ class RollCall:
     corrected_at: int | None
     closed: bool
     replaced_by: int | None
+    ended: bool
+    """Whether you are out of its group, so that its order no longer stands for you."""
     open: bool
     """Whether it waits for your answer."""
     answer: Answer | None
@@ -223,7 +225,9 @@ class Board:
     """By `BoardEntry.state`."""
     people: list[BoardEntry]
     incomplete: bool
-    """Whether answers may be missing."""
+    """Whether answers or people may be missing."""
+    gaps: list[str]
+    """Why."""
     mailbox_was_full: bool
     partial: bool
     left_out: int

@@ -37,6 +37,7 @@ fn describe(need: &Need) -> String {
     let (Need { name, count: many, .. }, number) = (need, need.roll_call.unwrap_or_default());
     let heading = match need.kind {
         NeedKind::Help => {
+            let name = if name.is_empty() { "a roll call of yours" } else { name };
             format!("{many} in need of help in {name}. See `swarmpost roll-call board {number}`")
         }
         NeedKind::MailboxFull => {

@@ -184,9 +184,13 @@ pub async fn stay(client: &Handle, work: impl Future<Output = anyhow::Result<()>
 }
 
 fn own(client: &Handle, number: Option<u32>) -> anyhow::Result<u32> {
-    let own = client.call(ask::ListSafetyCalls {})?.into_iter().filter(|call| call.yours);
-    let latest = own.min_by_key(SafetyCall::is_cancelled).map(|call| call.number);
-    number.or(latest).ok_or_else(|| Exit::BadInput.because("you have made no roll call"))
+    let own = Vec::from_iter(client.call(ask::ListSafetyCalls {})?.into_iter().filter(|call| call.yours));
+    let latest = own.iter().min_by_key(|call| (call.is_cancelled(), call.group.is_none()));
+    // An earlier call that has since been corrected has the order that stands.
+    let latest = latest.map(|call| own.iter().find(|it| Some(it.number) == call.replaced_by).unwrap_or(call));
+    number
+        .or(latest.map(|call| call.number))
+        .ok_or_else(|| Exit::BadInput.because("you have made no roll call"))
 }
 
 fn recording(path: Option<PathBuf>) -> anyhow::Result<Option<Vec<u8>>> {
@@ -352,20 +356,18 @@ fn board(client: &Handle, output: Output, viewing: Viewing) -> anyhow::Result<()
     );
     let fields = json!({
         "call": call, "as_of": call.as_of, "versions": board.versions, "counts": counts, "partial": board.partial, "incomplete": board.incomplete,
-        "mailbox_was_full": board.mailbox_was_full, "left_out": board.left_out, "unknown_left_out": board.unknown_left_out,
+        "gaps": board.gaps, "mailbox_was_full": board.mailbox_was_full, "left_out": board.left_out, "unknown_left_out": board.unknown_left_out,
     });
     output.result("board", &fields, text)?;
     board
         .people
         .iter()
         .try_for_each(|person| output.result("board_entry", person, describe_person(person)))?;
+    board.gaps.iter().for_each(|gap| output.note(gap.words()));
     if board.mailbox_was_full {
-        output.note("Answers may be missing, calls for help too: your mailbox has been too full to take them. Once it has room, each comes when its sender next connects.");
+        output.note("Once it has room, each comes when its sender next connects.");
     }
     super::warnings::Warnings::new(output).tell_room(client)?;
-    if board.incomplete && !board.mailbox_was_full {
-        output.note("Answers may be missing: mail expired, or was lost or dropped, before this device fetched it, or it has yet to sync, or a sign-out or revocation is being checked, or you are no longer an admin, or a member has a later version of the order, or somebody says \"safe\" whom it does not know as a member.");
-    }
     if board.unknown_left_out > 0 {
         output.note(format!(
             "{} more unknown addresses ask for help. Somebody may be making them up.",
@@ -414,13 +416,14 @@ fn describe(call: &SafetyCall) -> String {
         _ => "not sent".to_owned(),
     };
     let (group, time) = (call.group.as_deref().unwrap_or("a group"), words::time(call.called_at));
-    let mut order = indented(call.text.as_deref().unwrap_or("(The order is no longer on this device.)"));
+    let mut order = indented(call.text.as_deref().unwrap_or("(The order is not on this device.)"));
     if let (Some(row), Some(_)) = (call.row, &call.file) {
         order += &indented(&format!("(The order is spoken: `swarmpost save {row}` saves it.)"));
     }
     let change = match (call.replaced_by, call.corrected_at) {
         _ if call.closed => "  CLOSED".to_owned(),
         (Some(later), _) => format!("  REPLACED by roll call {later}"),
+        _ if call.ended => "  ENDED, since you are out of that group".to_owned(),
         (None, Some(at)) => format!("  CORRECTED {}", words::time(at)),
         (None, None) => String::new(),
     };

@@ -52,7 +52,7 @@ impl Feature for RollCalls {
     /// Another store brings its calls by themselves, with their answers.
     fn taken(&self, tx: &Tx, _: Row, letter: &Letter, via: Via) -> Result<()> {
         let Some(head) = via.head().filter(|_| stored::rules(&letter.record).is_shown) else { return Ok(()) };
-        tx.safety_calls().note_post(&letter.conversation, &letter.record, Some(head.arrival.number))
+        tx.safety_calls().note_post(&letter.conversation, &letter.record, Some(head))
     }
 
     fn written(&self, tx: &Tx, _: Row, conversation: &PublicKey, record: &Record) -> Result<()> {

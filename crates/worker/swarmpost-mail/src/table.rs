@@ -71,6 +71,8 @@ pub(crate) enum Kind {
     Marks,
     Unmatched,
     CourierTrip,
+    CallOutset,
+    UncountedOrder,
 }
 
 impl<T: Serialize + DeserializeOwned> Table<T> {

@@ -33,8 +33,7 @@ import { save } from "./save.js";
  * @property {{number: number, issued_at: number, text: string | null, held_by: number}[]} versions
  * @property {Record<string, number>} counts
  * @property {boolean} partial
- * @property {boolean} incomplete
- * @property {boolean} mailbox_was_full
+ * @property {(keyof GAPS)[]} gaps
  * @property {number} unknown_left_out
  * @property {Person[]} people
  * @property {number} left_out
@@ -46,6 +45,14 @@ const STATES = {
   unreachable: t("Unreachable"),
   has_it: t("Have it"),
   safe: t("Safe"),
+};
+const GAPS = {
+  mailbox_was_full: t("Answers may be missing, calls for help too: your mailbox has been too full to take them."),
+  missed_mail: t("Answers may be missing: this device has missed some mail, or has yet to sync."),
+  checking: t("Answers may change: a sign-out or a revocation is being checked."),
+  later_version: t("Answers may change: a member has a later version of the order."),
+  unknown_people: t("People may be missing: this device does not know everybody who was called."),
+  not_caller: t("Answers may be missing: you can no longer call the roll in that group."),
 };
 const PAGE_PEOPLE = 50;
 /** A large board is slow to make, and must leave the core time to take answers in. */
@@ -117,17 +124,7 @@ const refresh = attempt(async () => {
 });
 
 /** @param {Board} board */
-function show({
-  call: one,
-  versions,
-  counts,
-  partial,
-  incomplete,
-  mailbox_was_full,
-  people,
-  left_out,
-  unknown_left_out,
-}) {
+function show({ call: one, versions, counts, partial, gaps, people, left_out, unknown_left_out }) {
   const deleted = t("It was deleted here, so this has only those who have replied since.");
   find("p", "board-order").textContent = partial ? deleted : postWords(one.text ?? "") || (one.file && t("Voice note"));
   const isUnsent = ["queued", "unknown", "refused"].includes(one.state ?? "");
@@ -147,14 +144,13 @@ function show({
     ),
   );
   find("button", "remind").hidden = one.closed || one.replaced_by !== null || one.text === null;
-  find("button", "close-call").hidden = one.closed;
+  find("button", "close-call").hidden = one.closed || one.group === null;
+  find("button", "correct").hidden = one.group === null;
   find("button", "correct").onclick = () => askForCorrection(one.closed ? "" : (one.text ?? ""));
   const warnings = [
+    !one.closed && one.replaced_by !== null && t("A later roll call has taken its place."),
     isUnsent && t("Your latest post to this roll call is not sent yet."),
-    mailbox_was_full && t("Answers may be missing, calls for help too: your mailbox has been too full to take them."),
-    incomplete &&
-      !mailbox_was_full &&
-      t("Answers may be missing: this device has missed some mail, or you are no longer an admin."),
+    ...gaps.map((gap) => GAPS[gap]),
     unknown_left_out &&
       plural(
         unknown_left_out,

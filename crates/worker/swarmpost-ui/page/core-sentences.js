@@ -216,6 +216,7 @@ const ALL = [
   "that roll call's order was cancelled or has disappeared; correct it with new words",
   "that order's recording is not on this device; fetch it, or correct the order",
   "that roll call is closed; correct it to open it again",
+  "this device never had that roll call's order; start a new roll call",
   "roll call {number} has taken that one's place; correct that one to put it on top again",
 
   // Groups

@@ -28,6 +28,7 @@ import { playButton } from "./voice.js";
  * @property {number | null} corrected_at
  * @property {boolean} closed
  * @property {number | null} replaced_by
+ * @property {boolean} ended
  * @property {number | null} row
  * @property {string | null} text
  * @property {import("./api.js").Attachment | null} file Its voice note.
@@ -55,7 +56,10 @@ export function showRollCalls(calls, open) {
   const isSaidLater = (one) => calls.some(({ number, answer }) => number === one.replaced_by && answer?.needs_help);
   const shown = calls.filter((one) => {
     const isPressing = one.open || one.in_need > 0 || (one.answer && one.answer.state !== "saved");
-    const isLatest = () => one === made.find(({ key, yours }) => key === one.key && yours === one.yours);
+    const isLatest = () => {
+      const alike = made.filter(({ key, yours }) => key === one.key && yours === one.yours);
+      return one === (alike.find(({ number }) => number === alike[0].replaced_by) ?? alike[0]);
+    };
     // An earlier order of a group is never shown without its latest.
     const isWatched = one.key === open?.key || (!one.yours && asking.has(one.key));
     return isPressing || (one.answer?.needs_help && !isSaidLater(one)) || (isWatched && isLatest());
@@ -90,7 +94,7 @@ function draw(one) {
   const need = answer?.needs_help ? answer : { note: "", position: null };
   /** @param {Answer} answer */
   const give = (answer) => call("AnswerSafetyCall", { number, version, answer });
-  const stands = !closed && one.replaced_by === null;
+  const stands = !closed && one.replaced_by === null && !one.ended;
   const buttons = yours
     ? [button(t("Board"), () => openBoard(number))]
     : answer && !one.open
@@ -108,11 +112,13 @@ function draw(one) {
           button(t("More…"), () => askForAnswer(one)),
         ];
   const isAlarming = one.in_need > 0 || answer?.state === "queued" || answer?.state === "refused";
-  const isTold = yours ? closed && hasLeft(one) : true;
+  const isTold = yours ? !stands && hasLeft(one) : true;
   const change = closed
     ? t("Closed: its order no longer stands.")
     : !stands
-      ? t("A later roll call has taken its place.")
+      ? one.ended
+        ? t("You are out of this group, so its order no longer stands.")
+        : t("A later roll call has taken its place.")
       : corrected_at &&
         (one.open && answer
           ? t("Corrected {time}. Please answer again.", { time: time(corrected_at) })

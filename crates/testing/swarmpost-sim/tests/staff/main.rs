@@ -2,6 +2,8 @@
 
 mod accounting;
 mod boards;
+mod called;
+mod calls_for_help;
 mod cases;
 mod claims;
 mod costs;
@@ -17,6 +19,7 @@ mod posters;
 mod roll_calls;
 mod shut_out;
 mod silence;
+mod standing_orders;
 mod stories;
 mod undoing;
 mod versions;

@@ -125,7 +125,7 @@ queries!(
 
     /// Whether the worker is an admin or a poster of a group, by the record that this device has.
     fn SpeaksForGroup(tx: &Tx, key: PublicKey) -> Result<bool> {
-        tx.speaks_for(&key, &tx.identity().address())
+        tx.safety_calls().are_heeded_in(&key)
     }
 
     /// What this device has yet to do for a group.

@@ -25,8 +25,8 @@ pub use crate::features::devices::{
 pub use crate::features::receipts::Receipt;
 pub use crate::features::revisions::{CORRECTION_BYTES_MAX, Revised};
 pub use crate::features::safety_calls::{
-    Answer, AnswerState, Board, BoardEntry, BoardVersion, Headcount, OwnAnswer, Position, Safety, SafetyCall,
-    SafetyCallError, SafetyCalls, Wording,
+    Answer, AnswerState, Board, BoardEntry, BoardVersion, Gap, Headcount, OwnAnswer, Position, Safety,
+    SafetyCall, SafetyCallError, SafetyCalls, Wording,
 };
 pub use crate::groups::staff::{
     Colleague, ColleagueState, Difference, DifferenceKind, Doubt, Enrolment, Failure, Import, Invitation,

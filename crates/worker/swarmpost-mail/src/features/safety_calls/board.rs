@@ -5,15 +5,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use swarmpost_base::WallTime;
 use swarmpost_envelope::Address;
+use swarmpost_staff::Entry;
 use swarmpost_staff::export::{Cell, Sheet};
 use swarmpost_store::{Among, Record};
 
+use super::called::People;
 use super::heard::Heard;
 use super::judging::Verdict;
 use super::versions::{Order, Step, Version, Wording};
-use super::{Answer, Call, Position, SafetyCall, SafetyCalls, words_of};
+use super::{Answer, Call, Position, SafetyCall, SafetyCalls, UNKNOWN_GROUP, words_of};
 use crate::people::contacts::About;
-use crate::social::GROUP_MEMBERS_MAX;
 use crate::social::search::folding::fold;
 use crate::{Result, Row};
 
@@ -56,6 +57,44 @@ pub struct Headcount {
     pub safe: u32,
 }
 
+/// Why a board may lack answers or people.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Gap {
+    /// The caller's mailbox has been too full to take answers since the call.
+    MailboxWasFull,
+    /// This device has missed some of the caller's mail, or has yet to sync.
+    MissedMail,
+    /// A lock is being read, which may change what an answer counts for.
+    Checking,
+    /// A member has a correction that this device lacks.
+    LaterVersion,
+    /// This device cannot name everybody who was called.
+    UnknownPeople,
+    /// Somebody is silent, and may get the order as a plain post, since its caller can no longer call the roll.
+    NotCaller,
+}
+
+impl Gap {
+    /// For a person to read.
+    pub fn words(self) -> &'static str {
+        match self {
+            Self::MailboxWasFull => {
+                "Answers may be missing, calls for help too: your mailbox has been too full to take them."
+            }
+            Self::MissedMail => {
+                "Answers may be missing: this device has missed some mail, or has yet to sync."
+            }
+            Self::Checking => "Answers may change: a sign-out or a revocation is being checked.",
+            Self::LaterVersion => "Answers may change: a member has a later version of the order.",
+            Self::UnknownPeople => {
+                "People may be missing: this device does not know everybody who was called."
+            }
+            Self::NotCaller => "Answers may be missing: you can no longer call the roll in that group.",
+        }
+    }
+}
+
 /// Who has answered a call. The field names are its JSON.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Board {
@@ -67,8 +106,10 @@ pub struct Board {
     pub counts: Headcount,
     /// Whether a call for help has brought it back after it was deleted. It then has only those who have replied since.
     pub partial: bool,
-    /// Whether answers may be missing, since this device has missed mail, or the caller is no admin and cannot be answered.
+    /// Whether answers or people may be missing.
     pub incomplete: bool,
+    /// Why.
+    pub gaps: Vec<Gap>,
     /// Whether the caller's mailbox has been too full to take answers since the call. The board is then `incomplete`.
     pub mailbox_was_full: bool,
     /// How many calls for help from unknown addresses are neither listed nor counted, since there are too many.
@@ -117,7 +158,7 @@ pub struct BoardEntry {
     pub note: String,
     /// If they gave one.
     pub position: Option<Position>,
-    /// Whether they are in the group. Anybody else is listed if they are on its team's list, need help, or were members and have answered.
+    /// Whether they are in the group. Anybody else is listed if they are on its team's list, were called, or need help.
     pub member: bool,
     /// Whether a device of theirs says that they are safe, but did not know of their call for help, or has been revoked.
     pub disputed: bool,
@@ -125,7 +166,8 @@ pub struct BoardEntry {
     pub has_written: bool,
     /// Whether their address has been revoked, so that the answer may be a thief's.
     pub revoked: bool,
-    /// If so, or while their lock is being read, their other calls for help, as they came.
+    /// Earlier words with the note or position that their call for help lacks. If they are revoked, or while their lock
+    /// is being read, their other calls for help too.
     pub earlier: Vec<Answer>,
     /// Whether the call for help is from a device that had been signed out, so that it may be a thief's.
     pub signed_out: bool,
@@ -170,24 +212,42 @@ fn numbered<'a>(call: &Call, order: &'a Order) -> (Vec<Option<&'a Wording>>, Vec
     (wordings, versions)
 }
 
+/// Leaves one address for each row whose invite has been replaced: one that needs help, and of equals the row's holder.
+fn fold_replaced(all: &mut Vec<(Verdict, Heard)>, staff: &BTreeMap<Address, Entry>) {
+    let mut rows = BTreeMap::<_, Vec<_>>::new();
+    let is_replaced = |person| staff.get(&person).is_some_and(|entry| !entry.former.is_empty());
+    for one in all.extract_if(.., |(_, heard)| is_replaced(heard.person)) {
+        rows.entry(&staff[&one.1.person].id).or_default().push(one);
+    }
+    for mut same in rows.into_values() {
+        same.sort_by_key(|(verdict, Heard { person, .. })| {
+            let at = verdict.shown.as_ref().map(|given| given.at);
+            (verdict.state() == Safety::NeedsHelp, !staff[person].former.contains(person), at)
+        });
+        let Some((mut verdict, heard)) = same.pop() else { continue };
+        let needs_help = verdict.state() == Safety::NeedsHelp;
+        for given in same.into_iter().filter_map(|(other, _)| other.shown).filter(|_| needs_help) {
+            verdict.is_disputed |= !given.needs_help;
+            verdict.recalled.extend(Some(given).filter(|given| given.needs_help && given.has_details()));
+        }
+        all.push((verdict, heard));
+    }
+}
+
 impl SafetyCalls<'_> {
     /// The board of one of the worker's own calls. It lists `limit` people in each state, of those who match `search`.
     pub fn board(self, number: u32, search: &str, limit: u32) -> Result<Board> {
         let (tx, call, search) = (self.0, self.own(number)?, fold(search.trim()));
-        let (members, staff) = (self.members(&call)?, tx.staff().by_address()?);
+        let People { named: members, lacks_some: lacks_members } = self.members(&call)?;
+        let (departed, staff) = (self.departed(&call)?, tx.staff().by_address()?);
+        // Without its order, a call has no group to be out of.
+        let is_in_group = |person: &Address| call.group == UNKNOWN_GROUP || members.contains(person);
         let (contacts, writers) = (self.contacts()?, self.writers(&call)?);
         let mut all = self.heard(call.id)?;
         let team = tx.team_entries(&call.group)?;
         let mut listed = BTreeSet::from_iter(team.iter().flatten().filter_map(|entry| entry.active()));
-        // Somebody whose device is seized during the call is revoked, and is the last who may drop off its board.
-        let is_seized = |it: &&Heard| {
-            let holder = staff
-                .get(&it.person)
-                .filter(|entry| entry.ruling.is_revoked)
-                .and_then(|it| it.holder.as_ref());
-            team.is_some() && it.was_called && holder.is_some_and(|holder| holder.address == it.person)
-        };
-        listed.extend(all.iter().filter(is_seized).map(|it| it.person).chain(members.iter().copied()));
+        let called = all.iter().filter(|it| it.was_called).map(|it| it.person);
+        listed.extend(called.chain(departed.named).chain(members.iter().copied()));
         listed.remove(&call.caller);
         let unheard = &listed - &BTreeSet::from_iter(all.iter().map(|heard| heard.person));
         all.extend(unheard.into_iter().map(Heard::nothing_from));
@@ -207,7 +267,7 @@ impl SafetyCalls<'_> {
         // A device may not know who was a member when they asked for help, so that is not required.
         all.retain(|(verdict, heard)| listed.contains(&heard.person) || verdict.shown.is_some());
         let is_unplaced = |(verdict, heard): &(Verdict, Heard)| {
-            verdict.state() == Safety::Safe && !heard.was_called && !listed.contains(&heard.person)
+            verdict.state() == Safety::Safe && !is_in_group(&heard.person) && !listed.contains(&heard.person)
         };
         let mut may_omit_departed = false;
         if all.iter().any(is_unplaced) {
@@ -218,6 +278,18 @@ impl SafetyCalls<'_> {
         }
         let surplus = self.surplus_unknowns(&call, &self.in_need(&call)?)?;
         all.retain(|(it, heard)| (it.has_it || !call.is_partial) && !surplus.contains(&heard.person));
+        fold_replaced(&mut all, &staff);
+        // A row that waits for its new holder is listed by its former one only while they need help.
+        let mut unenrolled = BTreeMap::from_iter(
+            team.iter().flatten().filter(|it| it.holder.is_none() && !call.is_partial).map(|it| (&it.id, it)),
+        );
+        all.retain(|(verdict, heard)| match staff.get(&heard.person) {
+            Some(entry) if verdict.state() == Safety::NeedsHelp => {
+                unenrolled.remove(&entry.id);
+                true
+            }
+            entry => entry.is_none_or(|entry| !unenrolled.contains_key(&entry.id)),
+        });
 
         let order = self.order(&call)?;
         let (wordings, mut versions) = numbered(&call, &order);
@@ -232,11 +304,11 @@ impl SafetyCalls<'_> {
             all.iter().any(|(it, heard)| members.contains(&heard.person) && it.had.iter().any(is_later));
 
         let (mut counts, mut found, nothing) = ([0; 5], Vec::new(), Verdict::default());
-        let unenrolled = team.iter().flatten().filter(|entry| entry.holder.is_none() && !call.is_partial);
         let enrolled = all.iter().map(|(verdict, it)| (verdict, Some(it.person), staff.get(&it.person)));
-        for (verdict, person, entry) in enrolled.chain(unenrolled.map(|entry| (&nothing, None, Some(entry))))
+        for (verdict, person, entry) in
+            enrolled.chain(unenrolled.into_values().map(|entry| (&nothing, None, Some(entry))))
         {
-            let is_member = person.is_some_and(|person| members.contains(&person));
+            let is_member = person.as_ref().is_some_and(is_in_group);
             let state = match verdict.state_under(&order) {
                 Safety::Silent if !is_member => Safety::Unreachable,
                 state => state,
@@ -275,7 +347,13 @@ impl SafetyCalls<'_> {
             let given = verdict.shown.as_ref();
             let answer = given.map(|given| given.answer()).unwrap_or_default();
             let revoked = person.as_ref().map_or(Ok(false), is_revoked)?;
-            let earlier = verdict.others.iter().filter(|_| revoked || verdict.is_unchecked);
+            let others = verdict.others.iter().filter(|_| revoked || verdict.is_unchecked);
+            let mut earlier = Vec::new();
+            for said in others.chain(&verdict.recalled).map(|it| it.answer()) {
+                if !earlier.contains(&said) {
+                    earlier.push(said);
+                }
+            }
             people.push(BoardEntry {
                 state: *state,
                 address: person.map(|person| tx.address_text(&person)).transpose()?,
@@ -293,15 +371,22 @@ impl SafetyCalls<'_> {
                 has_written: !is_quiet,
                 revoked,
                 signed_out: verdict.is_signed_out,
-                earlier: earlier.map(|it| it.answer()).collect(),
+                earlier,
             });
         }
         let ([needs_help, silent, unreachable, has_it, safe], left_out) =
             (counts, (found.len() - people.len()) as u32);
         let counts = Headcount { needs_help, silent, unreachable, has_it, safe };
-        // Whoever fetches the order now takes it for a plain post.
-        let is_admin = tx.group(&call.group)?.is_some() && tx.speaks_for(&call.group, &call.caller)?;
         let mailbox_was_full = self.may_have_refused(&call)?;
+        let gaps = [
+            (mailbox_was_full, Gap::MailboxWasFull),
+            (self.may_have_missed(call.id)?, Gap::MissedMail),
+            (is_unchecked, Gap::Checking),
+            (lacks_version, Gap::LaterVersion),
+            (lacks_members || departed.lacks_some || may_omit_departed, Gap::UnknownPeople),
+            (silent > 0 && !self.are_heeded_in(&call.group)?, Gap::NotCaller),
+        ];
+        let gaps = Vec::from_iter(gaps.into_iter().filter_map(|(holds, gap)| holds.then_some(gap)));
         Ok(Board {
             call: self.describe(&call)?,
             versions,
@@ -309,12 +394,8 @@ impl SafetyCalls<'_> {
             partial: call.is_partial,
             unknown_left_out: surplus.len() as u32,
             mailbox_was_full,
-            incomplete: mailbox_was_full
-                || self.may_have_missed(call.id)?
-                || is_unchecked
-                || lacks_version
-                || may_omit_departed
-                || silent > 0 && !is_admin,
+            incomplete: !gaps.is_empty(),
+            gaps,
             people,
             left_out,
         })
@@ -329,6 +410,7 @@ impl SafetyCalls<'_> {
         let board = self.board(number, "", u32::MAX)?;
         let gaps = [
             (board.incomplete, "answers may be missing."),
+            (board.gaps.contains(&Gap::UnknownPeople), "people may be missing."),
             (board.partial, "people are missing, since this roll call was deleted."),
             (board.unknown_left_out > 0, "calls for help from unknown addresses are missing."),
         ];
@@ -361,7 +443,14 @@ impl SafetyCalls<'_> {
     /// As the board counts them.
     pub(super) fn count_in_need(self, call: &Call) -> Result<u32> {
         let all = self.in_need(call)?;
-        Ok((all.len() - self.surplus_unknowns(call, &all)?.len()) as u32)
+        let (mut rows, mut others) = (BTreeSet::new(), 0);
+        for heard in &all {
+            match self.0.colleague(&heard.person)? {
+                Some(colleague) => _ = rows.insert(colleague.id),
+                None => others += 1,
+            }
+        }
+        Ok((rows.len() + others - self.surplus_unknowns(call, &all)?.len()) as u32)
     }
 
     fn in_need(self, call: &Call) -> Result<Vec<Heard>> {
@@ -384,21 +473,9 @@ impl SafetyCalls<'_> {
             }
         }
         // A large group's members are slow to list.
-        let members = if unknown.len() > UNKNOWN_PEOPLE_MAX { self.members(call)? } else { BTreeSet::new() };
+        let members =
+            if unknown.len() > UNKNOWN_PEOPLE_MAX { self.members(call)?.named } else { BTreeSet::new() };
         Ok(unknown.into_iter().filter(|person| !members.contains(person)).skip(UNKNOWN_PEOPLE_MAX).collect())
-    }
-
-    /// Without the caller. One who can no longer list them is left with those who were called.
-    pub(super) fn members(self, call: &Call) -> Result<BTreeSet<Address>> {
-        let mut members = self.0.members(&call.group, GROUP_MEMBERS_MAX)?;
-        if members.is_empty() {
-            // A poster cannot open a large group's tree.
-            members = self.0.team_addresses(&call.group)?;
-        }
-        if members.is_empty() {
-            members.extend(self.heard(call.id)?.iter().filter(|it| it.was_called).map(|it| it.person));
-        }
-        Ok(members.into_iter().filter(|person| *person != call.caller).collect())
     }
 
     fn contacts(self) -> Result<BTreeMap<Address, String>> {

@@ -7,7 +7,7 @@ use swarmpost_envelope::Address;
 use super::heard::{Heard, Origin};
 use super::released::Judged;
 use super::sending::LAST_ANSWERED;
-use super::{CALLS, Call, CallId, CallKey, Reply, SafetyCalls, Void, WITHDRAWN};
+use super::{CALLS, Call, CallId, CallKey, Reply, SafetyCalls, UNKNOWN_GROUP, Void, WITHDRAWN};
 use crate::Result;
 
 /// So many fit a backup's frame, even with the longest notes from every device.
@@ -105,6 +105,9 @@ impl SafetyCalls<'_> {
                     // This device has not deleted it, and has only heard of its answer.
                     if own.is_deleted && !own.is_partial && !theirs.is_deleted {
                         own.is_deleted = false;
+                    }
+                    if own.group == UNKNOWN_GROUP {
+                        (own.group, own.called_at) = (theirs.group, theirs.called_at);
                     }
                     for (version, id) in theirs.posts {
                         if id != WITHDRAWN || !own.has_version(version) {

@@ -6,7 +6,7 @@ use swarmpost_envelope::Address;
 use swarmpost_store::Setting;
 
 use super::replies::{Given, Word};
-use super::{Call, CallId, LAST_NUMBER, Reply, Safety, SafetyCalls};
+use super::{Call, CallId, LAST_NUMBER, Reply, Safety, SafetyCalls, UNKNOWN_GROUP};
 use crate::Result;
 use crate::table::{Kind, Table};
 
@@ -82,10 +82,12 @@ impl SafetyCalls<'_> {
         is_new: bool,
     ) -> Result<()> {
         let said = Said { saved_at, word: word.checked(), origin: Origin::Endorser(endorser) };
-        if id != self.sealed(id.0) || !self.admit(id, is_new && said.needs_help())? {
+        let news = Heard { replies: vec![said], ..Heard::nothing_from(from) };
+        if id != self.sealed(id.0)
+            || !self.admit(id, (is_new && self.has_new_need(id, &news)?).then_some(saved_at))?
+        {
             return Ok(());
         }
-        let news = Heard { replies: vec![said], ..Heard::nothing_from(from) };
         // This device may drop the reply before the others have fetched it.
         if self.merge_heard(id, news)? { self.0.devices().note_need(id, from) } else { Ok(()) }
     }
@@ -98,34 +100,45 @@ impl SafetyCalls<'_> {
         self.hear(from, reply, saved_at, tx.locks().moves(&from)?.latest().map(|(_, key)| key), true)
     }
 
-    /// Whether a call takes a reply. A deleted one is brought back by a new call for help, whose sender has been told
-    /// that it is saved, and must not wait for somebody who never sees it.
-    fn admit(self, id: CallId, is_new_need: bool) -> Result<bool> {
-        match self.get((self.0.identity().address(), id))?.filter(|call| call.is_deleted) {
-            Some(call) if is_new_need => self.put(&Call { is_deleted: false, ..call }).map(|()| true),
-            deleted => Ok(deleted.is_none()),
+    /// Whether a call takes a reply. The sender of a new call for help has been told that it is saved, and must not wait
+    /// for somebody who never sees it. So that brings a deleted call back, and makes one whose order has not come.
+    fn admit(self, id: CallId, new_need_at: Option<WallTime>) -> Result<bool> {
+        let key = (self.0.identity().address(), id);
+        match (self.get(key)?, new_need_at) {
+            (None, Some(at)) => self.put(&self.new_call(key, UNKNOWN_GROUP, at)?)?,
+            (Some(call), Some(_)) if call.is_deleted => self.put(&Call { is_deleted: false, ..call })?,
+            (call, _) => return Ok(call.is_none_or(|call| !call.is_deleted)),
         }
+        Ok(true)
     }
 
-    /// Takes what another device has heard, which may be all that is left of it after a `drop`. It brings a deleted call
-    /// back only by a call for help that stands, and that was not deleted with it.
+    /// Takes what another device has heard, which may be all that is left of it after a `drop`. It lists a call that was
+    /// not listed only for a call for help that stands, and that was not deleted with it.
     pub(super) fn take_heard(self, id: CallId, all: Vec<Heard>) -> Result<()> {
-        let is_deleted = self.get((self.0.identity().address(), id))?.is_some_and(|call| call.is_deleted);
-        let mut is_new_need = false;
-        for &Heard { person, .. } in all.iter().filter(|_| is_deleted) {
+        let is_unlisted = self.get((self.0.identity().address(), id))?.is_none_or(|call| call.is_deleted);
+        let mut new_need_at = None;
+        for &Heard { person, .. } in all.iter().filter(|_| is_unlisted) {
             // In 0.5.0's form, a call for help that has ended comes apart from the answer that ended it.
             let theirs = all.iter().filter(|it| it.person == person).flat_map(|it| it.replies.clone());
             let heard = Heard { replies: theirs.collect(), ..Heard::nothing_from(person) };
-            if self.judge(&heard)?.state() == Safety::NeedsHelp {
-                for mark in self.marks_of_needs(id, &heard) {
-                    is_new_need |= !self.0.db.seen().contains(&mark)?;
-                }
+            if self.judge(&heard)?.state() == Safety::NeedsHelp && self.has_new_need(id, &heard)? {
+                new_need_at = heard.replies.iter().find(|said| said.needs_help()).map(|said| said.saved_at);
             }
         }
-        if !self.admit(id, is_new_need)? {
+        if !self.admit(id, new_need_at)? {
             return Ok(());
         }
         all.into_iter().try_for_each(|heard| self.merge_heard(id, heard).map(drop))
+    }
+
+    /// Whether these replies have a call for help that this device has not deleted.
+    fn has_new_need(self, id: CallId, heard: &Heard) -> Result<bool> {
+        for mark in self.marks_of_needs(id, heard) {
+            if !self.0.db.seen().contains(&mark)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// What a person's calls for help are known by once they are deleted.
@@ -137,13 +150,6 @@ impl SafetyCalls<'_> {
             *secret.first_chunk().expect("a secret has 32 bytes")
         };
         needs.map(mark).collect()
-    }
-
-    pub(super) fn note_members(self, call: &Call) -> Result<()> {
-        let called = |person| Heard { was_called: true, ..Heard::nothing_from(person) };
-        self.members(call)?
-            .into_iter()
-            .try_for_each(|person| self.merge_heard(call.id, called(person)).map(drop))
     }
 
     /// Returns whether that is news of somebody who has asked for help.

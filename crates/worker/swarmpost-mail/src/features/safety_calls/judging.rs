@@ -45,6 +45,8 @@ pub(super) struct Verdict {
     pub is_unchecked: bool,
     /// Their other calls for help that had a note or a position. A thief may have replaced them.
     pub others: Vec<Given>,
+    /// Earlier words of the call for help that is shown, with the note or position that it lacks.
+    pub recalled: Vec<Given>,
 }
 
 impl Verdict {
@@ -102,8 +104,10 @@ impl Verdict {
         let receipts =
             all.iter().filter(|(weight, _)| *weight == Weight::Sound).map(|it| it.1.word.version());
         let had = receipts.chain(answered.iter().copied()).collect();
+        let recalled = shown.as_ref().map(|it| it.completed_by(given(&[Weight::Sound]))).unwrap_or_default();
         Self {
             has_it,
+            recalled,
             shown,
             had,
             answered,
@@ -181,7 +185,9 @@ impl SafetyCalls<'_> {
             [&weighed, &trusted].map(|all| {
                 let mut left = all.clone();
                 place.map(|place| left.remove(place));
-                (Verdict::of(&left, None), last_ended(&left))
+                // Without a link of a long chain, the answers before it would stand again.
+                let sound = left.iter().filter(|it| it.0 == Weight::Sound).filter_map(|it| it.1.word.given());
+                (Verdict::of(&left, None), last_ended(&left), Answers::from_iter(sound))
             })
         };
         let (whole, mut places) = (without(None), (middle..heard.replies.len()).chain((0..middle).rev()));

@@ -18,7 +18,7 @@ pub struct SafetyCall {
     pub number: u32,
     /// Its group's, as in [`crate::social::Conversation::key`].
     pub key: String,
-    /// Its group's name.
+    /// Its group's name. A call that this device knows only from a call for help has none.
     pub group: Option<String>,
     /// The caller's address.
     pub from: String,
@@ -34,8 +34,10 @@ pub struct SafetyCall {
     pub corrected_at: Option<WallTime>,
     /// Whether the caller has closed it.
     pub closed: bool,
-    /// The number of a call that its caller has since made in its group.
+    /// The number of another call in its group, in which its caller has since given an order.
     pub replaced_by: Option<u32>,
+    /// Whether the worker is out of its group, so that its order no longer stands for them.
+    pub ended: bool,
     /// The latest post of the version in force, unless that has disappeared.
     pub row: Option<Row>,
     /// That post's order, as the caller wrote it: escape it before showing it.
@@ -45,7 +47,7 @@ pub struct SafetyCall {
     /// How far that post has come.
     pub state: Option<LineState>,
     /// Whether it waits for the worker's answer to the words in force. A stranger's never does, nor one that does not bear
-    /// its sender's name, or is closed or replaced.
+    /// its sender's name, or is closed, replaced or ended.
     pub open: bool,
     /// The worker's, from any of their devices.
     pub answer: Option<OwnAnswer>,
@@ -154,6 +156,7 @@ impl SafetyCalls<'_> {
         let (line, closed) = (self.line_of(&order)?, order.is_closed());
         let (is_doubted, replaced_by) =
             (self.is_doubted(call, line.as_ref())?, self.replacement(call, &order, all)?);
+        let ended = self.has_ended(call)?;
         let is_answered = order.is_seen_in(call.answers.versions());
         let since = order.asking().next_back().map(|it| it.since);
         // A deleted call keeps its answers in another form than that in which they leave.
@@ -189,11 +192,12 @@ impl SafetyCalls<'_> {
             corrected_at: since.filter(|since| *since != Version::FIRST).map(Version::time),
             closed,
             replaced_by,
+            ended,
             row: line.as_ref().map(|line| line.row),
             state: line.as_ref().map(|line| line.state),
             file: line.as_ref().and_then(|line| line.file.clone()),
             text: line.map(|line| words_of(&line.text).to_owned()),
-            open: !is_answered && !closed && replaced_by.is_none() && self.is_heeded(call)?,
+            open: !is_answered && !closed && replaced_by.is_none() && !ended && self.is_heeded(call)?,
             as_of: if yours { tx.last_sync()? } else { None },
             answer,
             in_need: if yours { self.count_in_need(call)? } else { 0 },

@@ -3,6 +3,7 @@
 //! The order is an urgent post whose label names the call. Replies are notices to the admin's own mailbox.
 
 mod board;
+mod called;
 mod carrying;
 mod heard;
 mod job;
@@ -15,6 +16,7 @@ mod sending;
 mod tests;
 mod versions;
 
+use std::collections::BTreeSet;
 use std::collections::btree_map::{BTreeMap, Entry};
 
 use data_encoding::HEXLOWER;
@@ -24,16 +26,17 @@ use swarmpost_envelope::{Address, Destination, Message};
 use swarmpost_store::{Body, Record, Setting};
 use swarmpost_wire::mail::Room;
 
-pub use board::{Board, BoardEntry, BoardVersion, Headcount, Safety};
+pub use board::{Board, BoardEntry, BoardVersion, Gap, Headcount, Safety};
 pub(crate) use carrying::Shared;
 pub(crate) use job::ReplyJob;
 pub use listing::{AnswerState, OwnAnswer, SafetyCall};
 use replies::Answers;
 pub(crate) use replies::Reply;
 pub use replies::{Answer, Position};
-use versions::{Step, Version, Void};
+use versions::{Order, Step, Version, Void};
 
-use crate::social::{Doubt, GROUP_MEMBERS_MAX, InputError, is_request};
+use crate::letters::take::Head;
+use crate::social::{Doubt, GROUP_MEMBERS_MAX, InputError, Membership, is_request};
 use crate::table::{Kind, Table};
 use crate::{Draft, Error, MessageRef, Result, Row, Tx};
 
@@ -51,6 +54,8 @@ const ORDER_BYTES_MAX: usize = 2000;
 const STRANGERS_CALLS_MAX: usize = 4;
 /// It keeps the version of a post that was deleted by hand.
 const WITHDRAWN: MessageId = MessageId([0; 16]);
+/// The group of a call of the worker's that this device knows only from a call for help.
+const UNKNOWN_GROUP: PublicKey = PublicKey([0; 32]);
 
 /// Why a roll call, or an answer to one, was turned down.
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -78,6 +83,8 @@ pub enum SafetyCallError {
     Closed,
     #[error("roll call {0} has taken that one's place; correct that one to put it on top again")]
     Replaced(u32),
+    #[error("this device never had that roll call's order; start a new roll call")]
+    NeverHad,
 }
 
 impl From<SafetyCallError> for Error {
@@ -134,19 +141,33 @@ fn subject((caller, id): CallKey) -> Vec<u8> {
 }
 
 /// What a post's label says: the call's ID, then `-` and some random bytes in all but its first post, then `@` and the version.
+/// A closing's ends with `/` and the version that it closes.
 struct Label {
     id: CallId,
     is_first: bool,
     version: Version,
+    /// See [`Version::closed`].
+    closes: Option<Version>,
 }
 
 impl Label {
+    /// That of any post but a call's first.
+    fn later(call: &Call, order: &Order, version: Version) -> Self {
+        let closes = order.asking().next_back().and_then(|it| it.version.closed(version));
+        Self { id: call.id, is_first: false, version, closes }
+    }
+
     fn parse(label: Option<&str>, written_at: WallTime) -> Option<Self> {
         let (id, rest) = label?.strip_prefix(LABEL)?.split_at_checked(32)?;
         let id = CallId(HEXLOWER.decode(id.as_bytes()).ok()?.try_into().ok()?);
-        let version = rest.split_once('@').and_then(|(_, hex)| u64::from_str_radix(hex, 16).ok());
-        let version = version.map_or(Version::bare(written_at), Version);
-        Some(Self { id, is_first: !rest.starts_with('-'), version })
+        let mut versions = rest.split(['@', '/']).skip(1).map(|hex| u64::from_str_radix(hex, 16).ok());
+        let version = versions.next().flatten().map_or(Version::bare(written_at), Version);
+        let closes = versions.next().flatten().and_then(|words| Version(words).closed(version));
+        Some(Self { id, is_first: !rest.starts_with('-'), version, closes })
+    }
+
+    fn versions(&self) -> impl Iterator<Item = Version> {
+        self.closes.into_iter().chain([self.version])
     }
 
     fn of(record: &Record) -> Option<Self> {
@@ -177,13 +198,13 @@ impl SafetyCalls<'_> {
         let id = self.sealed(self.0.random_id().0);
         self.note_start(id)?;
         let version = self.next_version(group, Step::Start)?;
-        self.post(group, Label { id, is_first: true, version }, order.into())?;
+        self.post(group, Label { id, is_first: true, version, closes: None }, order.into())?;
         Ok(self.get((self.0.identity().address(), id))?.ok_or(InputError::NotAdmin)?.number)
     }
 
     /// Posts the order again, under the version that it has. Devices that have answered it, or know a later one, pass it over.
     pub fn remind(self, number: u32) -> Result<()> {
-        let call = self.own(number)?;
+        let call = self.own_with_order(number)?;
         let shown = self.describe(&call)?;
         if shown.closed {
             return Err(SafetyCallError::Closed.into());
@@ -193,8 +214,7 @@ impl SafetyCalls<'_> {
         let order = self.order(&call)?;
         match order.post() {
             Some(post) if self.why_void(post)?.is_none() => {
-                let label = Label { id: call.id, is_first: false, version: order.version() };
-                self.repeat(&call.group, label, post)
+                self.repeat(&call.group, Label::later(&call, &order, order.version()), post)
             }
             _ => Err(SafetyCallError::OrderGone.into()),
         }
@@ -222,9 +242,17 @@ impl SafetyCalls<'_> {
     }
 
     fn advance(self, number: u32, step: Step, words: Wording) -> Result<()> {
-        let call = self.own(number)?;
+        let call = self.own_with_order(number)?;
         let version = self.next_version(&call.group, step)?;
-        self.post(&call.group, Label { id: call.id, is_first: false, version }, words)
+        self.post(&call.group, Label::later(&call, &self.order(&call)?, version), words)
+    }
+
+    /// Whether members take the worker's orders in a group for roll calls, by what this device knows. The last record
+    /// that somebody who has been removed can open still names them.
+    pub fn are_heeded_in(self, group: &PublicKey) -> Result<bool> {
+        let tx = self.0;
+        Ok(tx.membership(group)? == Some(Membership::Active)
+            && tx.speaks_for(group, &tx.identity().address())?)
     }
 
     /// Removes a call from this device, with its posts and the answers to it. An answer that waits to leave still does.
@@ -234,7 +262,8 @@ impl SafetyCalls<'_> {
         self.forget(self.get(call.key())?.unwrap_or(call))
     }
 
-    fn post(self, group: &PublicKey, Label { id, is_first, version }: Label, order: Wording) -> Result<()> {
+    fn post(self, group: &PublicKey, label: Label, order: Wording) -> Result<()> {
+        let Label { id, is_first, version, closes } = label;
         let spoken = order.voice.map(Message::voice).transpose();
         let spoken = spoken.map_err(|error| InputError::Unreadable(error.to_string()))?;
         let (tx, order) = (self.0, order.text.trim());
@@ -244,7 +273,9 @@ impl SafetyCalls<'_> {
         tx.check_access()?;
         tx.groups().check_may_call_roll(group)?;
         let apart = (!is_first).then(|| format!("-{}", HEXLOWER.encode(&tx.random_id().0[..4])));
-        let label = format!("{LABEL}{}{}@{:x}", HEXLOWER.encode(&id.0), apart.unwrap_or_default(), version.0);
+        let closes = closes.map(|it| format!("/{:x}", it.0)).unwrap_or_default();
+        let label =
+            format!("{LABEL}{}{}@{:x}{closes}", HEXLOWER.encode(&id.0), apart.unwrap_or_default(), version.0);
         let heading = HEADINGS[version.step().unwrap_or(Step::Start) as usize];
         let text = [heading, order].concat();
         let message = Message { label: Some(label), urgent: true, text, ..spoken.unwrap_or_default() };
@@ -252,13 +283,15 @@ impl SafetyCalls<'_> {
         tx.queue(&Draft::new(Destination::Members(*group), message)).map(drop)
     }
 
-    /// Hears of a message that has been queued, or received with this `number`.
-    pub(crate) fn note_post(self, group: &PublicKey, record: &Record, number: Option<u64>) -> Result<()> {
-        let (tx, Some(Label { id, version, .. })) = (self.0, Label::of(record)) else { return Ok(()) };
-        let key @ (caller, _) = (Address(record.from), id);
+    /// Hears of a message that has been queued, or received with this `head`.
+    pub(crate) fn note_post(self, group: &PublicKey, record: &Record, head: Option<Head>) -> Result<()> {
+        let (tx, Some(label)) = (self.0, Label::of(record)) else { return Ok(()) };
+        let key @ (caller, _) = (Address(record.from), label.id);
         let (known, is_own) = (self.get(key)?, caller == tx.identity().address());
-        if tx.group(group)?.is_none() || !self.could_call(group, &caller, number)? {
+        if tx.group(group)?.is_none() {
             return Ok(());
+        } else if !self.could_call(group, &caller, head.map(|head| head.arrival.number))? {
+            return self.note_uncounted(group, &caller, &label);
         }
         let is_strangers = self.is_strangers(group, &caller)?;
         let is_first = known.as_ref().is_none_or(|call| call.is_deleted);
@@ -267,12 +300,15 @@ impl SafetyCalls<'_> {
         let mut call = known.map_or_else(|| self.new_call(key, *group, at), Ok)?;
         (call.group, call.called_at, call.is_deleted) = (*group, call.called_at.min(at), false);
         let before = self.order(&call)?.in_force().map(|it| it.since);
-        call.add_post((version, record.id));
+        label.versions().for_each(|version| call.add_post((version, record.id)));
         self.put(&call)?;
         let order = self.order(&call)?;
         let is_news = (is_first || order.in_force().map(|it| it.since) != before) && !order.is_closed();
         if is_own {
-            self.note_members(&call)
+            if label.is_first {
+                self.note_outset(&call, head.map(|head| head.follows.record).filter(|record| *record > 0))?;
+            }
+            self.note_called(&call, self.members(&call)?.named)
         } else if is_news && !is_strangers && !tx.staff().doubts(record)? {
             // A receipt shows that the worker is online, so a stranger gets none.
             self.queue_reply(&call, None)
@@ -332,6 +368,7 @@ impl SafetyCalls<'_> {
 
     /// Hears that a whole conversation has been deleted.
     pub(crate) fn forget_all_in(self, group: &PublicKey) -> Result<()> {
+        self.forget_uncounted(group)?;
         let mut calls =
             CALLS.all(self.0)?.into_iter().filter(|call| call.group == *group && !call.is_deleted);
         calls.try_for_each(|call| self.forget(call))
@@ -378,7 +415,8 @@ impl SafetyCalls<'_> {
     /// Those of its posts that are on this device.
     fn rows(self, call: &Call) -> Result<Vec<Row>> {
         let row = |&(_, id)| self.0.row_of(&call.group, MessageRef { author: call.caller, id }).transpose();
-        call.posts.iter().filter_map(row).collect()
+        let rows = call.posts.iter().filter_map(row).collect::<Result<BTreeSet<_>>>()?;
+        Ok(rows.into_iter().collect())
     }
 
     /// The latest first. One that was made here follows all of the worker's own that were known, whatever the clock said.
@@ -427,6 +465,11 @@ impl SafetyCalls<'_> {
         } else {
             Err(SafetyCallError::NotYours.into())
         }
+    }
+
+    fn own_with_order(self, number: u32) -> Result<Call> {
+        let call = self.own(number)?;
+        if call.group == UNKNOWN_GROUP { Err(SafetyCallError::NeverHad.into()) } else { Ok(call) }
     }
 
     fn get(self, key: CallKey) -> Result<Option<Call>> {

@@ -13,6 +13,8 @@ const STEPS_IN_DEGREE: i32 = 100_000;
 /// Of one person's answers to one call: how many may stand side by side, and how many one may name.
 const STANDING_MAX: usize = 16;
 const NAMES_MAX: usize = 32;
+/// From so many names on, a device's answers form a run. See [`Given::name_after`].
+const NAMES_BEFORE_RUNS: usize = NAMES_MAX / 2;
 
 /// A place, in degrees.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -189,12 +191,42 @@ impl Given {
         !self.note.is_empty() || self.position.is_some()
     }
 
+    /// If this is a call for help: the last of those among `all` since a "safe" that has the note, and the last that has
+    /// the position, that this lacks.
+    pub fn completed_by<'a>(&self, all: impl Iterator<Item = &'a Self>) -> Vec<Self> {
+        if !self.needs_help {
+            return Vec::new();
+        }
+        let (mut needs, safe): (Vec<_>, Vec<_>) = all.partition(|it| it.needs_help);
+        let last_safe = safe.iter().map(|it| it.turn()).max();
+        needs.retain(|it| Some(it.turn()) >= last_safe);
+        needs.sort_by_key(|it| (it.turn(), it.at));
+        let note = needs.iter().rfind(|it| self.note.is_empty() && !it.note.is_empty());
+        let position = needs.iter().rfind(|it| self.position.is_none() && it.position.is_some());
+        let mut both = Vec::from_iter(note.into_iter().chain(position).copied().cloned());
+        both.dedup();
+        both
+    }
+
     pub fn without_details(&self) -> Self {
         Self { note: String::new(), position: None, ..self.clone() }
     }
 
     pub fn turn_and_name(&self) -> Option<(u64, u32)> {
         self.turns.iter().map(|(name, turn)| (*turn, *name)).max()
+    }
+
+    fn turn(&self) -> u64 {
+        self.turn_and_name().map_or(0, |(turn, _)| turn)
+    }
+
+    /// The name of the next answer of the device that gave this one, once there have been too many to name each.
+    ///
+    /// Names then rise with their turns, and the last of such a run stands for all of it. Until then they are random,
+    /// since a copy of the device would go on with the same run.
+    pub fn name_after(&self, last_name: u32) -> Option<u32> {
+        let is_last = self.turn_and_name().is_some_and(|(_, name)| name == last_name);
+        (is_last && self.turns.len() >= NAMES_BEFORE_RUNS).then_some(last_name.wrapping_add(1))
     }
 
     /// Whether release 0.5.0 may have given it. That counts turns from 0, and later ones from 1.
@@ -210,8 +242,16 @@ impl Given {
     /// No clock has a say, and nor has the device, which may be a copy.
     pub fn replaces(&self, other: &Self) -> bool {
         self.turn_and_name() > other.turn_and_name()
-            && other.turn_and_name().is_some_and(|(turn, name)| self.turns.get(&name) >= Some(&turn))
+            && other.turn_and_name().is_some_and(|(turn, name)| {
+                self.turns.get(&name) >= Some(&turn)
+                    || self.turns.iter().any(|(last, at)| ends_run((*last, *at), (name, turn)))
+            })
     }
+}
+
+/// Whether two names with their turns are of one run, in which the first is the later.
+fn ends_run((last, last_turn): (u32, u64), (name, turn): (u32, u64)) -> bool {
+    last_turn > turn && u64::from(last.wrapping_sub(name)) == last_turn - turn
 }
 
 /// Those of one person's answers that no other has replaced. They come to the same in any order.
@@ -279,6 +319,9 @@ impl Answers {
         let mut latest = Vec::from_iter(turns);
         latest.sort_by_key(|(_, turn)| std::cmp::Reverse(*turn));
         let own = (name, latest.first().map_or(1, |(_, last)| last.saturating_add(1)));
+        if latest.len() >= NAMES_BEFORE_RUNS {
+            latest.retain(|earlier| !ends_run(own, *earlier));
+        }
         let turns = latest.into_iter().take(NAMES_MAX - 1).chain([own]).collect();
         let steps = |degrees: f64| match degrees.is_finite() {
             true => (degrees * f64::from(STEPS_IN_DEGREE)).round() as i32,

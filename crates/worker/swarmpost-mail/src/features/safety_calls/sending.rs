@@ -19,6 +19,8 @@ use crate::table::{Kind, Table};
 const UNSENT: Table<Unsent> = Table::new(Kind::UnsentReply);
 /// The calls that the last answer was meant for, without those that it spread to. Empty if another device gave it.
 pub(super) const LAST_ANSWERED: Setting<Vec<u32>> = Setting::new("roll calls last answered");
+/// That of the last answer that this device gave.
+const LAST_NAME: Setting<u32> = Setting::new("roll call answer last named");
 /// A call for help also goes to the calls that were answered this lately.
 const RECENT: Duration = Duration::from_hours(7 * 24);
 const DELAY_MAX: Duration = Duration::from_mins(10);
@@ -39,6 +41,19 @@ pub(super) struct Unsent {
 struct Stamp {
     name: u32,
     at: WallTime,
+}
+
+impl Call {
+    /// A call for help that is repeated without a note or position keeps those that stand, under their own time.
+    fn next_answer(&self, answer: &Answer, stamp: Stamp) -> Result<Given> {
+        let new = self.answers.next(answer, stamp.name, stamp.at)?;
+        Ok(match self.answers.in_force().filter(|told| told.needs_help && told.has_details()) {
+            Some(told) if new.needs_help && !new.has_details() => {
+                self.answers.next(&told.answer(), stamp.name, told.at)?
+            }
+            _ => new,
+        })
+    }
 }
 
 impl Unsent {
@@ -76,7 +91,10 @@ impl SafetyCalls<'_> {
             if shown.open {
                 open.push(call.number);
             } else if !self.0.staff().has_revoked(&call.caller)? {
-                if !shown.yours && (shown.closed || shown.replaced_by.is_some()) && self.is_heeded(&call)? {
+                if !shown.yours
+                    && (shown.closed || shown.replaced_by.is_some() || shown.ended)
+                    && self.is_heeded(&call)?
+                {
                     ended.get_or_insert(call.number);
                 }
                 answered.extend(call.answers.in_force().map(|given| (call.number, given.clone())));
@@ -97,7 +115,7 @@ impl SafetyCalls<'_> {
             None,
         )?;
         for call in self.all()?.into_iter().filter(|call| ends_every_need && call.answers.needs_help()) {
-            self.give_unasked(&Answer::default(), self.stamp(), call)?;
+            self.give_unasked(&Answer::default(), self.stamp()?, call)?;
         }
         Ok(meant)
     }
@@ -126,7 +144,7 @@ impl SafetyCalls<'_> {
     }
 
     fn answer_each(self, numbers: Vec<u32>, answer: &Answer, shown: Option<Version>) -> Result<Vec<u32>> {
-        let stamp = self.stamp();
+        let stamp = self.stamp()?;
         numbers.iter().try_for_each(|number| self.spread(*number, answer, stamp, shown))?;
         numbers.iter().try_for_each(|number| self.hasten(&self.numbered(*number)?))?;
         self.0.set_setting(LAST_ANSWERED, &numbers)?;
@@ -165,7 +183,7 @@ impl SafetyCalls<'_> {
                 Some(given) if given.needs_help && !answer.needs_help => true,
                 Some(given) if given.needs_help => asked_at(&other) == asked_at(&call),
                 _ if !answer.needs_help => false,
-                Some(_) => self.is_lately_safe(&other)?,
+                Some(_) => self.is_wrongly_safe(&other)?,
                 None => self.is_heeded(&other)? && !self.order(&other)?.is_closed(),
             };
             let told =
@@ -177,7 +195,7 @@ impl SafetyCalls<'_> {
             if other.number == number {
                 // Only here have they read the words. A correction of another call still waits for them.
                 let version = shown.map_or_else(|| self.order(&other).map(|it| it.to_name()), Ok)?;
-                self.add_answer(other.answers.next(answer, stamp.name, stamp.at)?.under(version), other)?;
+                self.add_answer(other.next_answer(answer, stamp)?.under(version), other)?;
             } else if is_meant && other.caller == call.caller && !other.is_deleted {
                 self.give(answer, stamp, other)?;
             } else if told.as_ref().is_some_and(may_be_stripped) {
@@ -247,7 +265,7 @@ impl SafetyCalls<'_> {
             let is_held = self.unsent(&call)?.is_some_and(|unsent| unsent.awaits_reinstatement());
             let staff = self.0.staff();
             if staff.vouches_for(&call.caller)? || !is_held && !staff.has_revoked(&call.caller)? {
-                self.give(&Answer::default(), self.stamp(), call)?;
+                self.give(&Answer::default(), self.stamp()?, call)?;
             }
         }
         Ok(())
@@ -258,22 +276,33 @@ impl SafetyCalls<'_> {
         for call in if self.0.wall() < need.at + RECENT { CALLS.all(self.0)? } else { Vec::new() } {
             // On 0.5.0 a "safe" ended no call for help in another call, so only the clocks can say which came last.
             let may_have_known = |safe: &Given| safe.may_be_released() && safe.at > need.at;
-            if self.is_lately_safe(&call)? && !call.answers.in_force().is_some_and(may_have_known) {
+            if self.is_wrongly_safe(&call)? && !call.answers.in_force().is_some_and(may_have_known) {
                 self.give_unasked(&Answer { needs_help: true, ..Answer::default() }, need, call)?;
             }
         }
         Ok(())
     }
 
-    /// Whether a board that is no stranger's has a recent "safe".
-    fn is_lately_safe(self, call: &Call) -> Result<bool> {
+    /// Whether a call for help must reach a board that has a "safe": that is recent and the board is no stranger's, or
+    /// a correction has opened its call again.
+    fn is_wrongly_safe(self, call: &Call) -> Result<bool> {
         let tx = self.0;
-        Ok(call.answers.in_force().is_some_and(|given| !given.needs_help && tx.wall() < given.at + RECENT)
-            && (tx.staff().has_revoked(&call.caller)? || !self.is_strangers(&call.group, &call.caller)?))
+        let Some(safe) = call.answers.in_force().filter(|given| !given.needs_help) else { return Ok(false) };
+        if tx.wall() < safe.at + RECENT {
+            return Ok(
+                tx.staff().has_revoked(&call.caller)? || !self.is_strangers(&call.group, &call.caller)?
+            );
+        }
+        Ok(!call.is_deleted
+            && !self.order(call)?.is_seen_in(call.answers.versions())
+            && self.describe(call)?.open)
     }
 
-    fn stamp(self) -> Stamp {
-        Stamp { name: self.0.random(|random| random.random()), at: self.0.wall() }
+    fn stamp(self) -> Result<Stamp> {
+        let (tx, last) = (self.0, self.0.setting(LAST_NAME)?);
+        let in_run = CALLS.all(tx)?.iter().find_map(|call| call.answers.in_force()?.name_after(last?));
+        let name = in_run.unwrap_or_else(|| tx.random(|random| random.random()));
+        tx.set_setting(LAST_NAME, &name).map(|()| Stamp { name, at: tx.wall() })
     }
 
     fn on_their_way(self) -> Result<Vec<Unsent>> {
@@ -287,7 +316,7 @@ impl SafetyCalls<'_> {
     }
 
     fn give(self, answer: &Answer, stamp: Stamp, call: Call) -> Result<()> {
-        self.add_answer(call.answers.next(answer, stamp.name, stamp.at)?, call)
+        self.add_answer(call.next_answer(answer, stamp)?, call)
     }
 
     fn add_answer(self, given: Given, mut call: Call) -> Result<()> {
@@ -367,7 +396,8 @@ impl SafetyCalls<'_> {
             && !self.order(&call)?.is_seen_in([given.version])
             && self.describe(&call)?.open
         {
-            self.queue_reply(&call, None)?;
+            // The visit may be about to end, and the answer has just shown that the device is online.
+            self.queue_reply(&call, None).and_then(|()| self.send_at_once(&call))?;
         }
         tx.devices().note_answer((unsent.to, unsent.reply.call))?;
         tx.groups().note_saved_safety_reply(unsent.to, id, unsent.reply)
@@ -388,6 +418,11 @@ impl SafetyCalls<'_> {
         };
         let reply = Reply { call: call.id, word };
         self.put_unsent(&Unsent { to: call.caller, id: tx.random_id(), reply, leaves_at, refusal: None })
+    }
+
+    pub(super) fn send_at_once(self, call: &Call) -> Result<()> {
+        let Some(unsent) = self.unsent(call)? else { return Ok(()) };
+        self.put_unsent(&Unsent { leaves_at: WallTime(0), ..unsent })
     }
 
     pub(super) fn unsent(self, call: &Call) -> Result<Option<Unsent>> {

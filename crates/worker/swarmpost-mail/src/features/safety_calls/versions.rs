@@ -4,13 +4,17 @@
 
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
-use swarmpost_base::{MessageId, WallTime};
+use swarmpost_base::{MessageId, PublicKey, WallTime};
 use swarmpost_envelope::{Address, Content, Opened};
-use swarmpost_store::Record;
+use swarmpost_store::{Keys, Record};
 
 use super::{CALLS, Call, Label, SafetyCalls};
-use crate::social::{Doubt, LineState};
+use crate::social::{Doubt, LineState, Membership};
+use crate::table::{Kind, Table};
 use crate::{Entry, MessageRef, Result};
+
+/// Within a group, by author: the latest words among their orders that were taken for plain posts.
+const UNCOUNTED: Table<Version> = Table::new(Kind::UncountedOrder);
 
 /// A time in milliseconds, 14 random bits that part two devices' versions, and a [`Step`].
 ///
@@ -40,6 +44,18 @@ impl Version {
     pub fn step(self) -> Option<Step> {
         let steps = [Step::Start, Step::Correction, Step::Closing, Step::Closing];
         (self.0 > Self::BARE_TIME_MAX).then_some(steps[(self.0 & 3) as usize])
+    }
+
+    /// What a `closing` of these words keeps of them. It lies just above them, and asks for no answer. So it replaces the
+    /// same calls as they do, for a member who never had them.
+    pub fn closed(self, closing: Self) -> Option<Self> {
+        let kept = Self(self.0 | 3);
+        (self.step().is_some() && closing.step() == Some(Step::Closing) && kept < closing).then_some(kept)
+    }
+
+    /// Whether it takes the place of its caller's earlier orders in other calls. A closing gives no order.
+    fn replaces_calls(self) -> bool {
+        self.step().is_some() && self.0 & 3 != Step::Closing as u64
     }
 
     pub fn time(self) -> WallTime {
@@ -188,7 +204,7 @@ impl SafetyCalls<'_> {
     }
 
     /// It is above all that the worker is known to have posted in a group's calls, whatever this clock says.
-    pub(super) fn next_version(self, group: &swarmpost_base::PublicKey, step: Step) -> Result<Version> {
+    pub(super) fn next_version(self, group: &PublicKey, step: Step) -> Result<Version> {
         let (tx, mut time) = (self.0, self.0.wall().0);
         for call in CALLS.all(tx)? {
             if (call.caller, call.group) == (tx.identity().address(), *group)
@@ -204,28 +220,50 @@ impl SafetyCalls<'_> {
         Ok(Version(time << Version::TIME_SHIFT | u64::from(apart) | step as u64))
     }
 
-    /// The number of the latest call among `all` that its caller has started in its group since its last version.
+    /// The number of the call among `all` in which its caller has given its group a later order, the latest if several.
     pub(super) fn replacement(self, call: &Call, order: &Order, all: &[Call]) -> Result<Option<u32>> {
-        let start = |posts: &[(Version, MessageId)]| {
-            let first = posts.first().map(|(first, _)| *first);
-            first.filter(|it| it.step().is_none_or(|step| step == Step::Start) && *it > order.version())
+        let last_order = |posts: &[(Version, MessageId)]| {
+            // A later bare time may be only a reminder's.
+            let bare = posts.first().map(|(first, _)| *first).filter(|it| it.step().is_none());
+            let last = posts.iter().map(|(version, _)| *version).rfind(|it| it.replaces_calls());
+            last.or(bare).filter(|it| *it > order.version())
         };
         let is_rival = |it: &&Call| (it.caller, it.group) == (call.caller, call.group) && it.id != call.id;
-        let mut later = Vec::from_iter(all.iter().filter(is_rival).filter(|it| start(&it.posts).is_some()));
-        later.sort_by_key(|it| start(&it.posts));
+        let mut later =
+            Vec::from_iter(all.iter().filter(is_rival).filter(|it| last_order(&it.posts).is_some()));
+        later.sort_by_key(|it| last_order(&it.posts));
         for other in later.into_iter().rev() {
-            if start(&self.posts_but(other, &[Void::Cancelled, Void::ShutOut])?).is_some() {
+            if last_order(&self.posts_but(other, &[Void::Cancelled, Void::ShutOut])?).is_some() {
                 return Ok(Some(other.number));
             }
         }
         Ok(None)
     }
 
+    /// Whether it is somebody else's call in a group that the worker is out of, so that no correction could reach them.
+    pub(super) fn has_ended(self, call: &Call) -> Result<bool> {
+        use Membership::{Closed, Left, Removed};
+        Ok(call.caller != self.0.identity().address()
+            && matches!(self.0.membership(&call.group)?, Some(Left | Removed | Closed)))
+    }
+
+    /// Hears of an order whose author cannot be shown to have had the right, so that it is only an urgent post.
+    pub(super) fn note_uncounted(self, group: &PublicKey, author: &Address, label: &Label) -> Result<()> {
+        let table = UNCOUNTED.within(self.0, &group.0);
+        let known = table.get(self.0, author.as_bytes())?;
+        let last = label.versions().filter(|it| it.replaces_calls()).chain(known).max();
+        last.map_or(Ok(()), |last| table.put(self.0, author.as_bytes(), &last))
+    }
+
+    pub(super) fn forget_uncounted(self, group: &PublicKey) -> Result<()> {
+        UNCOUNTED.within(self.0, &group.0).clear(self.0)
+    }
+
     /// Whether a post only reminds of words that the worker has answered, or that no longer stand.
     pub(crate) fn is_needless(self, post: &Opened) -> Result<bool> {
         let Content::Chat { message, .. } = &post.content else { return Ok(false) };
         let label = Label::parse(message.label.as_deref(), post.stamp.written_at);
-        let Some(Label { id, version, is_first: false }) = label else { return Ok(false) };
+        let Some(Label { id, version, is_first: false, .. }) = label else { return Ok(false) };
         let call = self.get((post.from, id))?.filter(|_| post.from != self.0.identity().address());
         let Some(call) = call else { return Ok(false) };
         let order = self.order(&call)?;
@@ -256,25 +294,32 @@ impl SafetyCalls<'_> {
         };
         let order = self.order(latest)?;
         let Some(post) = order.post() else { return Ok(false) };
-        let label = Label { id: latest.id, is_first: false, version: order.version() };
+        let label = Label::later(latest, &order, order.version());
         let repeat = || self.repeat(&latest.group, label, post);
         Ok(post.outgoing || self.0.unless_rejected(repeat)?.is_some())
     }
 
-    /// Whether a message is an order that has since been corrected or closed.
+    /// Whether a message is an order that no longer stands.
     pub(crate) fn is_superseded(self, post: &Entry) -> Result<bool> {
-        let label = Label::parse(post.message.label.as_deref(), post.stamp.written_at);
-        let Some(Label { id, version, .. }) = label else { return Ok(false) };
-        let Some(call) = self.get((post.from, id))? else { return Ok(false) };
-        Ok(self.order(&call)?.has_superseded(version))
+        let Some(_) = Label::parse(post.message.label.as_deref(), post.stamp.written_at) else {
+            return Ok(false);
+        };
+        self.0.intact(post.row)?.map_or(Ok(false), |record| self.is_past(&record))
     }
 
-    /// Whether a letter is an order that has been corrected or closed, or whose place a later call has taken.
+    /// Whether a letter is an order that no longer stands: it has been corrected or closed, a later order of its caller's
+    /// has taken its place, or the worker is out of its group.
     pub(crate) fn is_past(self, record: &Record) -> Result<bool> {
-        let Some(Label { id, version, .. }) = Label::of(record) else { return Ok(false) };
-        let Some(call) = self.get((Address(record.from), id))? else { return Ok(false) };
+        let (tx, Some(Label { id, version, .. })) = (self.0, Label::of(record)) else { return Ok(false) };
+        let Some(call) = self.get((Address(record.from), id))?.filter(|call| !call.posts.is_empty()) else {
+            let keys = tx.db.mailboxes().find(&record.mailbox)?.map(|mailbox| mailbox.keys);
+            let Some(Keys::Group(group)) = keys else { return Ok(false) };
+            return Ok(UNCOUNTED.within(tx, &group.0).get(tx, &record.from.0)? > Some(version));
+        };
         let order = self.order(&call)?;
-        Ok(order.has_superseded(version) || self.replacement(&call, &order, &CALLS.all(self.0)?)?.is_some())
+        Ok(order.has_superseded(version)
+            || self.has_ended(&call)?
+            || self.replacement(&call, &order, &CALLS.all(tx)?)?.is_some())
     }
 
     /// Whether a post belongs to a roll call.
