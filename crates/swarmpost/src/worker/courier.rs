@@ -153,6 +153,12 @@ fn account(opened: &Opened) -> String {
         ),
     };
     text += &format!(" {}", describe(&opened.delay));
+    if opened.groups_changed > 0 {
+        text += &format!(
+            "\nYour posts to {} were not saved, since members or keys had changed. The next file has them again.",
+            count(opened.groups_changed, "group")
+        );
+    }
     if opened.has_more {
         text += "\nMore mail waits than the file had room for. The next trip goes on; `pack --size` makes more room.";
     }

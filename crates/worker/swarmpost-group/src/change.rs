@@ -60,6 +60,8 @@ pub(crate) struct Plan<'a> {
     pub keys: &'a LatestKeys,
     /// See [`Charter::registrar`].
     pub registrar: Option<Address>,
+    /// Whether it is a team, and somebody from outside the staff is to be added.
+    pub adds_guest: bool,
     /// The dispute that it ends.
     pub overruled: Option<Overruled>,
 }
@@ -77,6 +79,7 @@ impl<'a> Plan<'a> {
             known: Vec::new(),
             keys: &NONE,
             registrar: None,
+            adds_guest: false,
             overruled: None,
         }
     }
@@ -375,7 +378,8 @@ impl Work {
             }
             Wish::Rename(name) => return self.rename(name),
             Wish::KeepRoll => {
-                self.terms.has_roll = true;
+                // Its posters must hear that it has guests.
+                self.new_key |= !std::mem::replace(&mut self.terms.has_roll, true);
                 return Ok(());
             }
             Wish::Reopen if self.state.closed => {
@@ -523,6 +527,8 @@ impl Work {
         if self.is_admin(person) {
             self.state.admins.retain(|admin| admin.address != *person);
             self.to_write.extend(self.leaves.get(person));
+            // They have the posting key, which follows from the group's.
+            self.new_key |= self.state.announce;
             // An altered program could keep a secret of its own choosing, so the next admin replaces it.
             if *person == self.me { self.state.needs_renewal = true } else { self.new_admin_secret = true }
         }
@@ -574,6 +580,8 @@ impl Work {
         draft.carry(plan)?;
         // A lost record may have given the key to somebody whom no admin remembers.
         self.new_key |= plan.mark != group.mark();
+        // A post to a team reads nothing first, unless its author knows of a guest.
+        self.new_key |= plan.adds_guest && !self.newcomers.is_empty();
         let mut admin_secret = group.admin_secret.clone()?;
         // It shuts out their other devices and backups now. Room is kept for every admin's going.
         let has_room = self.successions + self.state.admins.len() + 1 < SUCCESSIONS_MAX;

@@ -24,6 +24,9 @@ pub trait Revoked {
     /// Whether `person` is one of them.
     fn includes(&self, person: &Address) -> bool;
 
+    /// Whether `person` is not on its staff, so that another organisation could revoke them.
+    fn is_guest(&self, person: &Address) -> bool;
+
     /// Those who may still be in a group that has these `admins`. Listing them is slow.
     fn left_to(&self, admins: &[crate::Admin]) -> Vec<Address>;
 }

@@ -2,7 +2,7 @@
 
 use swarmpost_base::{MailboxId, MessageId, PublicKey, SigningKey};
 use swarmpost_envelope::Address;
-use swarmpost_wire::mail::{NotSaved, Op, Refusal, Reply, Request};
+use swarmpost_wire::mail::{Fetch, NotSaved, Op, Refusal, Reply, Request};
 use swarmpost_wire::record::{Known, RecordPage};
 
 use crate::features::{devices, safety_calls};
@@ -33,6 +33,8 @@ pub enum TaskName {
     WriteCopies,
     /// Sending the answer to a roll call, or its receipt.
     SafetyReply(MessageId),
+    /// Asking which of a group's records is in force, before a post.
+    CheckRecord(PublicKey),
 }
 
 /// Who waits for a piece of work.
@@ -146,6 +148,7 @@ impl TaskName {
     fn job(self) -> Box<dyn Job> {
         match self {
             Self::Group(key) => Box::new(groups::Group(key)),
+            Self::CheckRecord(key) => Box::new(groups::CheckRecord(key)),
             Self::List => Box::new(groups::List),
             Self::Answers => Box::new(groups::Answers),
             Self::Notice(place) => Box::new(groups::Notice(place)),
@@ -233,6 +236,9 @@ impl Jobs<'_> {
 
     /// Takes the whole answer to a request for a record.
     pub fn take_record(self, task: &Task, pages: Vec<RecordPage>) -> Result<Answered> {
+        if let Op::Fetch(Fetch { record: Some(known), .. }) = task.request.op {
+            return task.name.job().take_record(self.0, task, known, pages);
+        }
         match self.0.groups().join_pages(task, pages)? {
             Some((known, pages)) => task.name.job().take_record(self.0, task, known, pages),
             None => Ok(Answered::Done),

@@ -3,6 +3,7 @@
 mod changes;
 mod costs;
 mod members;
+mod posts;
 mod untold;
 mod weeks;
 

@@ -1,6 +1,7 @@
 //! An organisation on real engines: enrolling, seizures and revocations, beside swarms' losses and old backups.
 
 mod accounting;
+mod behind;
 mod boards;
 mod called;
 mod calls_for_help;

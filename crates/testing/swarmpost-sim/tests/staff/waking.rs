@@ -278,9 +278,11 @@ fn a_follower_keeps_every_subscription_when_somebody_joins() {
     world.run(Duration::from_secs(5));
     let team = morning.org.key(morning.org.registrar, TEAMS[0]);
     let Org { world, registrar, .. } = &mut morning.org;
-    let (seen, guest) = (world.events(follower).len(), Identity::of_new_account(world.random()).address());
+    // A guest's joining would change the key.
+    let (seen, newcomer) =
+        (world.events(follower).len(), Address(world.look(*registrar, |tx| tx.look_up("Colleague 2"))));
     world.watch_relays();
-    world.command(*registrar, |tx| tx.add_members(&team, &[guest])).unwrap();
+    world.command(*registrar, |tx| tx.add_members(&team, &[newcomer])).unwrap();
     world.sync(&[*registrar]);
     // Longer than any timer of a read.
     world.run(Duration::from_secs(30));
@@ -288,7 +290,7 @@ fn a_follower_keeps_every_subscription_when_somebody_joins() {
     world.sync(&[*registrar]);
     world.run(ROUND_TRIP);
     assert_eq!((stored(world, follower, seen), onions(world, follower)), (1, 0));
-    assert!(world.look(follower, |tx| tx.members(&team, 10)).contains(&guest));
+    assert!(world.look(follower, |tx| tx.members(&team, 10)).contains(&newcomer));
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Nobody tells a private group that a member has been revoked. So a post to one waits for news that was asked for after
-//! it was written: the network's books, or the group itself if its record is too old to show that somebody has left.
-//! Those reads name no worker, so they do not put the post off as a read of their mailbox would.
+//! it was written: the network's books and the group's record, or its posts if that is too old to show that somebody
+//! has left. Those reads name no worker, so they do not put the post off as a read of their mailbox would.
 //!
 //! Silence lets no post go unless its author chooses. An urgent post is called refused sooner, so that they can.
 
@@ -111,6 +111,7 @@ impl Briefing {
             }
             let is_late = now >= asked_at + late_after;
             let is_coming = groups.are_revocations_coming(&group.0, is_late)?
+                || groups.is_record_coming(&group.0)?
                 || with_notes.is_some_and(|mailbox| reader.is_unread(&mailbox));
             let through = match is_coming {
                 false => Some(written),

@@ -218,7 +218,10 @@ impl Tracker {
         let mark = self.mark_change(cx, &group);
         self.hold_going(cx, &group);
         let start = self.next_post.map(|number| Start::new(number, self.era()));
+        let registrar = self.entry.charter.registrar();
+        let adds_guest = |wish: &Wish| matches!(wish, Wish::Add(people) if people.iter().any(|person| cx.revoked.is_guest(person)));
         let plan = Plan {
+            adds_guest: registrar.is_some() && cx.archive.wishes().any(adds_guest),
             me: cx.me,
             mark,
             start,
@@ -226,7 +229,7 @@ impl Tracker {
             oldest: self.oldest,
             known: cx.archive.lost.ids().collect(),
             keys: cx.keys,
-            registrar: self.entry.charter.registrar(),
+            registrar,
             overruled: None,
         };
         let Some(changed) = group.change_by(&plan, &cx.archive.intents, cx.random) else {

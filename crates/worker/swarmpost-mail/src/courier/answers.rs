@@ -12,7 +12,7 @@ use swarmpost_wire::mail::{Cursor, Page, Refusal, Reply};
 use swarmpost_wire::record::RecordPage;
 
 use super::{Courier, CourierError, Delay, Errand, FileName, STATE, State, TRIPS, Trip};
-use crate::jobs::TaskName;
+use crate::jobs::{Outcome, TaskName};
 use crate::{Event, Followed, Result};
 
 /// A read that was cut short asks for so many times as much room in the next file.
@@ -40,6 +40,8 @@ pub struct Opened {
     pub saved: u64,
     /// And how many of their answers to roll calls.
     pub answers_saved: u64,
+    /// How many groups took none of the worker's posts, since those were sealed for members or keys that have changed.
+    pub groups_changed: u64,
     /// How many messages have come.
     pub received: u64,
     /// How many of the packed file's requests have had no whole answer, in this file or an earlier one.
@@ -84,11 +86,13 @@ impl Courier<'_> {
             answers.iter().filter_map(|answer| Some((&trip.errands.get(answer.onion)?.as_ref()?.0, answer))),
         );
         let (saved, answers_saved) = map.map_or(Ok((0, 0)), |map| self.take_sends(map, &heard))?;
+        let groups_changed = count_changed(&heard);
         let were_books_latest = self.take_records(&heard)?;
         let is_record_cut =
             |answer: &Answer| answer.is_whole && answer.records().last().is_some_and(|page| !page.end);
         let (mut ended, mut has_more) =
             (BTreeSet::new(), heard.iter().any(|(_, answer)| is_record_cut(answer)));
+        let mut up_to_date = BTreeSet::new();
         for (errand, answer) in &heard {
             let (mailbox, cursor) = &match errand {
                 Errand::Mailbox { mailbox, cursor, .. } => (*mailbox, *cursor),
@@ -97,6 +101,9 @@ impl Courier<'_> {
                 }
                 _ => continue,
             };
+            if self.has_record_of(mailbox, answer)? {
+                up_to_date.insert(*mailbox);
+            }
             match self.take_mailbox(mailbox, *cursor, answer, unseal, trip.packed_at, &mut state)? {
                 Some(true) => drop(ended.insert(*mailbox)),
                 Some(false) => has_more |= answer.is_whole,
@@ -104,7 +111,7 @@ impl Courier<'_> {
             }
         }
         let has_book = heard.iter().any(|(it, _)| matches!(it, Errand::Record(record) if record.is_book()));
-        self.take_news(&trip, &mut state, has_book, &ended)?;
+        self.take_news(&trip, &mut state, has_book, &up_to_date, &ended)?;
         if !were_books_latest {
             tx.staff().read_book_again()?;
             tx.outgoing()
@@ -123,6 +130,7 @@ impl Courier<'_> {
         Ok(Opened {
             saved,
             answers_saved,
+            groups_changed,
             received: self.count_received(),
             unanswered: trip.errands.iter().flatten().count() as u64,
             has_more,
@@ -246,18 +254,28 @@ impl Courier<'_> {
         if is_read { self.0.incoming().mailbox(mailbox) } else { Ok(None) }
     }
 
-    /// Frees the posts whose news has come.
+    /// Whether the device has the record that was in force for a read, or a later one. A read's mail follows its records.
+    fn has_record_of(self, mailbox: &MailboxId, answer: &Answer) -> Result<bool> {
+        let Some(held) = self.followed(mailbox)?.and_then(|it| it.record) else { return Ok(false) };
+        let mut brought = answer.records().into_iter().filter_map(|page| page.record).map(|it| it.id());
+        Ok(answer.replies.iter().any(|reply| matches!(reply, Reply::Collected(_)))
+            && brought.all(|id| id.number < held.id.number || id == held.id))
+    }
+
+    /// Frees the posts whose news has come: the books, and the record that says who has joined their group.
     fn take_news(
         self,
         trip: &Trip,
         state: &mut State,
         has_book: bool,
+        up_to_date: &BTreeSet<MailboxId>,
         ended: &BTreeSet<MailboxId>,
     ) -> Result<()> {
         let groups = self.0.groups();
         for (queue, briefing) in &trip.briefings {
-            let notes = groups.mailbox_with_notes(&queue.0)?;
-            let has_come = notes.map_or(has_book, |mailbox| ended.contains(&mailbox))
+            let read = if groups.mailbox_with_notes(&queue.0)?.is_some() { ended } else { up_to_date };
+            let has_come = groups.mailbox(&queue.0)?.is_some_and(|mailbox| read.contains(&mailbox))
+                && (has_book || !groups.reads_books(&queue.0)?)
                 && !groups.are_revocations_coming(&queue.0, false)?;
             if has_come && state.briefed.get(queue).is_none_or(|old| old.through <= briefing.through) {
                 state.briefed.insert(*queue, briefing.clone());
@@ -288,6 +306,16 @@ impl Courier<'_> {
         });
         BTreeSet::from_iter(rows).len() as u64
     }
+}
+
+fn count_changed(heard: &[(&Errand, &Answer)]) -> u64 {
+    let changed = heard.iter().filter_map(|(errand, answer)| match (errand, answer.replies.first()?) {
+        (Errand::Heads { queue, .. }, reply) if Outcome(reply).refusal() == Some(&Refusal::Stale) => {
+            Some(queue)
+        }
+        _ => None,
+    });
+    BTreeSet::from_iter(changed).len() as u64
 }
 
 /// A page as its member would give it after so long on the road.

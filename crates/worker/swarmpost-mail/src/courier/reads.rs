@@ -41,14 +41,18 @@ impl Courier<'_> {
         let (tx, all_staff) = (self.0, self.0.all_staff_mailbox()?);
         let records = self.record_orders(map, RECORDS_MAX)?;
         let own = tx.identity().mailbox();
-        // With more groups than reads, they take turns.
+        let with_posts = plan.briefings.keys().filter_map(|queue| tx.groups().mailbox(&queue.0).transpose());
+        let with_posts = with_posts.collect::<Result<Vec<_>>>()?;
+        // With more groups than reads, they take turns. A post that waits needs its group's record.
         let dated = tx
             .incoming()
             .mailboxes()?
             .into_iter()
             .map(|it| Ok((tx.incoming().complete_to(&it.mailbox)?, it)));
         let mut mailboxes = dated.collect::<Result<Vec<_>>>()?;
-        mailboxes.sort_by_key(|(date, it)| (it.mailbox != own, Some(it.mailbox) != all_staff, *date));
+        mailboxes.sort_by_key(|(date, it)| {
+            (it.mailbox != own, Some(it.mailbox) != all_staff, !with_posts.contains(&it.mailbox), *date)
+        });
         mailboxes.truncate(SHARES.len() - records.len());
         mailboxes.sort_by_key(|(_, it)| {
             let bytes = state.bytes.get(&it.mailbox).copied();

@@ -67,7 +67,6 @@ impl Courier<'_> {
             }
             plan.messages += rows.len() as u64;
         }
-        // This comes last, since it puts the all-staff list in doubt, and posts to that would wait.
         plan.briefings.keys().try_for_each(|queue| tx.groups().ask_for_revocations(&queue.0))
     }
 

@@ -34,7 +34,8 @@ impl Task {
 pub(super) struct Revocations<'a> {
     tx: &'a Tx<'a>,
     registrar: Option<Address>,
-    founder: Address,
+    /// Whose team it is, if anybody's.
+    team_of: Option<Address>,
     key: PublicKey,
     error: Cell<Option<Error>>,
 }
@@ -45,7 +46,7 @@ impl<'a> Revocations<'a> {
         Ok(Self {
             tx,
             registrar,
-            founder: kept.tracker.entry.charter.founder,
+            team_of: kept.tracker.entry.charter.registrar(),
             key: kept.key(),
             error: Cell::default(),
         })
@@ -55,11 +56,11 @@ impl<'a> Revocations<'a> {
         self.error.take().map_or(Ok(()), Err)
     }
 
-    /// Whether a group with these `admins` may still have the revoked. A registrar puts them out of those that only it
-    /// changes. Of any other it may not have the last record.
+    /// Whether a group with these `admins` may still have the revoked. A revocation is in force only once they are out
+    /// of the registrar's teams, but an earlier release let a team have other admins.
     fn concern(&self, admins: &[Admin]) -> bool {
         self.registrar.is_some_and(|registrar| {
-            self.founder != registrar || admins.iter().any(|admin| admin.address != registrar)
+            self.team_of != Some(registrar) || admins.iter().any(|admin| admin.address != registrar)
         })
     }
 
@@ -71,6 +72,10 @@ impl<'a> Revocations<'a> {
 impl Revoked for Revocations<'_> {
     fn includes(&self, person: &Address) -> bool {
         self.answer(self.tx.groups().is_revoked(person))
+    }
+
+    fn is_guest(&self, person: &Address) -> bool {
+        !self.answer(self.tx.staff().vouches_for(person))
     }
 
     fn left_to(&self, admins: &[Admin]) -> Vec<Address> {
@@ -96,7 +101,7 @@ impl Groups<'_> {
     pub(super) fn depends_on_book(self, key: &PublicKey) -> Result<bool> {
         let Some(kept) = self.get(key)? else { return Ok(false) };
         let Some(view) = &kept.tracker.view else { return Ok(false) };
-        Ok(view.state.count > 1 && Revocations::of(self.0, &kept)?.concern(&view.state.admins))
+        Ok(Revocations::of(self.0, &kept)?.concern(&view.state.admins))
     }
 
     /// Where a group lives.
@@ -189,6 +194,17 @@ impl Groups<'_> {
         Ok(charters.filter(|one| one.founder == self.0.identity().address()).map(|one| one.nonce).collect())
     }
 
+    /// The groups that the worker has taken up and administers, but for teams.
+    pub(crate) fn administered_privately(self) -> Result<Vec<PublicKey>> {
+        let mut keys = Vec::new();
+        for kept in self.all()?.iter().filter(|kept| kept.is_administered()) {
+            if !self.0.staff().is_team(kept)? && !is_request(self.0, &kept.key())? {
+                keys.push(kept.key());
+            }
+        }
+        Ok(keys)
+    }
+
     /// The group of this worker's that has `nonce`. It is made if there is none, with a number here if its name is taken.
     pub(crate) fn found_once(self, name: &str, nonce: [u8; 16], announce: bool) -> Result<PublicKey> {
         let (tx, me) = (self.0, self.0.identity().address());
@@ -256,7 +272,7 @@ impl Groups<'_> {
         }
         staff.retry_team(key)?;
         // They may have been reinstated and added since the book was last read, so their locks decide.
-        revoked.into_iter().try_for_each(|person| self.check_leaver(key, person))
+        self.suspect_members(key, revoked)
     }
 
     /// Has those groups' records fetched that hold people who have moved to new keys. An admin then seals their leaves anew.

@@ -3,7 +3,7 @@
 use swarmpost_base::{MailboxId, PublicKey};
 use swarmpost_group::tracker::Tracker;
 use swarmpost_wire::mail::{Op, Refusal, Reply};
-use swarmpost_wire::record::{Known, RecordPage};
+use swarmpost_wire::record::{Known, RecordPage, SignedRecord};
 
 use crate::jobs::{Answered, Job, Outcome, Task};
 use crate::{Result, Tx};
@@ -48,6 +48,28 @@ impl Job for Group {
             _ => {}
         }
         Ok(if is_too_large { Answered::Again } else { outcome.answered_unless_outdated() })
+    }
+}
+
+pub(crate) struct CheckRecord(pub PublicKey);
+
+impl Job for CheckRecord {
+    fn next(&self, tx: &Tx) -> Result<Option<Task>> {
+        tx.groups().check_task(&self.0)
+    }
+
+    fn take_record(&self, tx: &Tx, task: &Task, _: Known, pages: Vec<RecordPage>) -> Result<Answered> {
+        let in_force = pages.first().and_then(|page| page.record.as_ref()).map(SignedRecord::id);
+        tx.groups().take_check(&self.0, task.doubts, in_force).map(|()| Answered::Done)
+    }
+
+    fn take_reply(&self, tx: &Tx, task: &Task, outcome: Outcome) -> Result<Answered> {
+        let in_force = match (outcome.answered(), &task.request.op) {
+            (Answered::Again, _) => return Ok(Answered::Again),
+            (Answered::Done, Op::Fetch(fetch)) => fetch.record.map(|known| known.id),
+            _ => None,
+        };
+        tx.groups().take_check(&self.0, task.doubts, in_force).map(|()| Answered::Done)
     }
 }
 

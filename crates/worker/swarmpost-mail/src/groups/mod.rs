@@ -13,6 +13,7 @@ mod for_staff;
 mod hearing;
 mod invitations;
 pub(crate) mod jobs;
+mod joiners;
 mod leaves;
 mod list;
 mod mending;

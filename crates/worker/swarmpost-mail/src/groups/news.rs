@@ -3,7 +3,7 @@
 use swarmpost_base::{MailboxId, PublicKey};
 use swarmpost_store::Setting;
 
-use super::{Groups, setting};
+use super::{Groups, Kept, setting};
 use crate::{Result, Row};
 
 /// For each group: present while [`Groups::is_news_late`].
@@ -15,20 +15,38 @@ const GOING_ON: Setting<Vec<Row>> = Setting::new("posts that go without news in"
 impl Groups<'_> {
     /// Whether anything must be read before a post to a group.
     pub fn needs_news(self, key: &PublicKey) -> Result<bool> {
-        Ok(self.depends_on_book(key)?
-            || self.get(key)?.map_or(Ok(false), |kept| self.other_books(&kept).map(|all| !all.is_empty()))?
+        Ok(self.get(key)?.map_or(Ok(false), |kept| self.may_have_revoked(&kept))?
             || self.mailbox_with_notes(key)?.is_some())
     }
 
-    /// Has fetched whatever shows who of its members has been revoked.
+    /// The record in hand says nothing of who is in a private group by now. A team gets a new key when a guest joins.
+    fn may_have_revoked(self, kept: &Kept) -> Result<bool> {
+        let has_books = !self.named_books()?.is_empty() && !self.0.staff().is_team(kept)?;
+        Ok(kept.tracker.view.is_some() && has_books
+            || self.depends_on_book(&kept.key())?
+            || !self.other_books(kept)?.is_empty())
+    }
+
+    /// Whether a book is among that news, by the record in hand.
+    pub(crate) fn reads_books(self, key: &PublicKey) -> Result<bool> {
+        Ok(self.depends_on_book(key)? && self.0.staff().open_book()?.is_some()
+            || self.get(key)?.map_or(Ok(false), |kept| self.other_books(&kept).map(|all| !all.is_empty()))?)
+    }
+
+    /// Has fetched whatever shows who is in it, and who of those has been revoked.
     pub fn ask_for_revocations(self, key: &PublicKey) -> Result<()> {
-        self.get(key)?.map_or(Ok(()), |kept| self.ask_other_books(&kept))?;
+        let Some(kept) = self.get(key)? else { return Ok(()) };
+        if self.may_have_revoked(&kept)? {
+            self.check_record(key)?;
+        }
+        self.ask_other_books(&kept)?;
         if self.depends_on_book(key)? { self.0.staff().ask_for_revocations() } else { Ok(()) }
     }
 
-    /// Whether that has yet to be answered. If the book `is_late`, the all-staff list may answer for it.
+    /// Whether the books or locks have yet to answer. If the book `is_late`, the all-staff list may answer for it.
     pub fn are_revocations_coming(self, key: &PublicKey, is_late: bool) -> Result<bool> {
         Ok(self.depends_on_book(key)? && self.0.staff().are_revocations_coming(is_late)?
+            || self.has_suspects(key)?
             || self.get(key)?.map_or(Ok(false), |kept| self.are_other_books_coming(&kept))?)
     }
 
@@ -54,7 +72,9 @@ impl Groups<'_> {
     pub(super) fn awaits_news(self, key: &PublicKey) -> Result<bool> {
         Ok(self.is_news_late(key)?
             && self.0.outgoing().has_mail(&MailboxId(*key))?
-            && (self.are_revocations_coming(key, true)? || self.mailbox_with_notes(key)?.is_some()))
+            && (self.are_revocations_coming(key, true)?
+                || self.is_record_coming(key)?
+                || self.mailbox_with_notes(key)?.is_some()))
     }
 
     /// Lets the posts that wait now go without it. Later posts wait again.

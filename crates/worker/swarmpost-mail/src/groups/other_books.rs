@@ -85,15 +85,25 @@ impl Groups<'_> {
 
     /// Has a group's other books fetched.
     pub(super) fn ask_other_books(self, kept: &Kept) -> Result<()> {
-        for book in self.other_books(kept)? {
-            let mut asked = self.0.setting(ASKED)?.unwrap_or_default();
-            let (number, groups) = asked.entry(book).or_default();
-            *number = self.0.random(rand::RngExt::random);
-            groups.insert(kept.key());
-            self.0.set_setting(ASKED, &asked)?;
-            self.0.changes.borrow_mut().groups = true;
-        }
-        Ok(())
+        self.other_books(kept)?.into_iter().try_for_each(|book| self.ask_other_book(kept, book))
+    }
+
+    fn ask_other_book(self, kept: &Kept, book: MailboxId) -> Result<()> {
+        let mut asked = self.0.setting(ASKED)?.unwrap_or_default();
+        let (number, groups) = asked.entry(book).or_default();
+        *number = self.0.random(rand::RngExt::random);
+        groups.insert(kept.key());
+        self.0.changes.borrow_mut().groups = true;
+        self.0.set_setting(ASKED, &asked)
+    }
+
+    /// Holds a new record against the books, while posts wait. The record before called for those that were `read`.
+    /// Asking for these again would starve the posts of a group that keeps growing.
+    pub(super) fn check_joiners(self, kept: &Kept, read: &Books) -> Result<()> {
+        self.other_books(kept)?.into_iter().try_for_each(|book| match read.contains(&book) {
+            true => self.check_members(kept, book, &self.shelf(&book)?),
+            false => self.ask_other_book(kept, book),
+        })
     }
 
     /// The same at a sync: for an admin, who must put the revoked out, and for posts that a reinstatement would free.

@@ -146,12 +146,9 @@ impl Groups<'_> {
 
     /// The request that posts `items`, which are sealed for `record`.
     pub(crate) fn post(self, queue: &MailboxId, record: RecordId, items: Vec<Item>) -> Result<Op> {
-        let tracker = self.get(&queue.0)?.map(|kept| kept.tracker);
-        let era = tracker.as_ref().map(Tracker::era).unwrap_or_default();
-        // An admin who steps down keeps the posting key for a while.
-        let is_exact = tracker.and_then(|tracker| tracker.view).is_none_or(|view| view.state.announce);
+        let era = self.get(&queue.0)?.map(|kept| kept.tracker.era()).unwrap_or_default();
         let books = Some(self.named_books()?.iter().map(swarmpost_map::book_print).collect());
-        Ok(Op::PostIn { era, record, is_exact, books, items })
+        Ok(Op::PostIn { era, record, is_exact: false, books, items })
     }
 
     /// The key that fetches a group's mail, and the record that it is of.

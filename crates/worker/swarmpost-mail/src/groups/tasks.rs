@@ -15,6 +15,7 @@ use crate::{Error, Result};
 impl Groups<'_> {
     /// The work that waits for groups and the list, with the first `notices` notices.
     pub(crate) fn tasks(self, notices: usize) -> Result<Vec<(TaskName, Urgency)>> {
+        self.judge_suspects()?;
         let (mut tasks, mut all) = (Vec::new(), self.all()?);
         all.iter().try_for_each(|kept| self.0.staff().note_group(&kept.tracker.entry.charter))?;
         self.follow_history(&mut all)?;
@@ -59,7 +60,7 @@ impl Groups<'_> {
         }
         // A link waits until the list has all that the new device will need.
         tasks.extend(self.0.devices().tend_links(list.is_none())?);
-        tasks.extend(self.other_book_tasks()?);
+        tasks.extend(self.other_book_tasks()?.chain(self.check_tasks()?));
         if let Some(task) = list {
             tasks.push((TaskName::List, self.list_urgency(&task)?));
         }
@@ -171,12 +172,18 @@ impl Groups<'_> {
         let was_plain_member =
             self.get(key)?.and_then(|kept| kept.tracker.view).is_some_and(|view| !view.is_admin);
         let was_admin = self.administers(key)?;
+        let has_posts = self.0.outgoing().has_mail(&MailboxId(*key))?;
+        let read_books =
+            self.get(key)?.filter(|_| has_posts).map(|kept| self.other_books(&kept)).transpose()?;
         self.step_in(key, |tracker, cx| tracker.take_pages(cx, known, doubts, pages))?;
         self.review_backed_up_record(key)?;
         if self.administers(key)?
             && (!was_admin || in_force != Some(known.id) && self.depends_on_book(key)?)
         {
             self.take_office(key)?;
+        }
+        if let Some((kept, books)) = self.get(key)?.zip(read_books).filter(|_| in_force != Some(known.id)) {
+            self.check_joiners(&kept, &books)?;
         }
         if let Some(kept) = self.get(key)? {
             self.recheck_authors(&kept.tracker)?;

@@ -128,11 +128,11 @@ impl Staff<'_> {
         }
     }
 
-    /// Has the book fetched, with the key that opens it for a worker.
+    /// Has the book fetched, and for a worker the key that opens it checked.
     pub(crate) fn ask_for_revocations(self) -> Result<()> {
         let Some(by) = self.organisation()? else { return Ok(()) };
         if !self.is_registrar()? {
-            self.0.groups().doubt(&all_staff(&by))?;
+            self.0.groups().check_record(&all_staff(&by))?;
         }
         self.read_book_again()
     }
@@ -145,7 +145,10 @@ impl Staff<'_> {
             return self.is_book_in_doubt();
         }
         let (groups, list) = (self.0.groups(), all_staff(&by));
-        let is_same = is_late && self.0.setting(IS_AS_NEW_AS_LIST)?.is_some() && groups.is_sure_of(&list)?;
+        let is_same = is_late
+            && self.0.setting(IS_AS_NEW_AS_LIST)?.is_some()
+            && groups.is_sure_of(&list)?
+            && !groups.is_record_coming(&list)?;
         // Whoever is out of the list cannot open the book.
         Ok(groups.is_member(&list)? && (self.may_book_lack()? || self.is_book_coming()? && !is_same))
     }

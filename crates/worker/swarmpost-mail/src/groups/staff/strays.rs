@@ -52,6 +52,7 @@ impl Staff<'_> {
 
     /// Hears that the registrar's list has another record.
     pub(super) fn seek_strays(self) -> Result<()> {
+        self.0.db.remove_setting(HAS_GUESTS)?;
         Ok(self.0.db.remove_setting(STRAYS)?)
     }
 

@@ -55,12 +55,13 @@ impl Staff<'_> {
         Person { entry, teams, ..old }
     }
 
-    /// Has those teams' records fetched that another admin or another of the registrar's devices may have changed.
+    /// Has the records fetched of the registrar's groups that another admin or another of its devices may have changed.
     pub(super) fn doubt_teams(self, has_seen_other_device: bool) -> Result<()> {
         let (groups, me) = (self.0.groups(), self.0.identity().address());
         let is_shared = has_seen_other_device || self.0.has_other_devices()?;
-        for nonce in groups.founded()?.iter().filter(|nonce| nonce.starts_with(&NONCE_START)) {
-            let key = GroupId::new(&me, nonce).conversation();
+        let teams = groups.founded()?.into_iter().filter(|nonce| nonce.starts_with(&NONCE_START));
+        let teams = teams.map(|nonce| GroupId::new(&me, &nonce).conversation());
+        for key in teams.chain(groups.administered_privately()?) {
             if is_shared || self.0.admins(&key)? != [me] {
                 groups.doubt(&key)?;
             }
