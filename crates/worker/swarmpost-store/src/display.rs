@@ -140,6 +140,15 @@ impl Display<'_> {
         self.0.rows(&sql, [unnamed], |found| Ok((PublicKey(found.get(0)?), self.0.unseal(found.get(1)?)?)))
     }
 
+    /// Every conversation with no name that has an unread message. The one whose unread message is latest comes first.
+    pub fn unread_unnamed<T: DeserializeOwned>(&self) -> Result<Vec<(PublicKey, T)>> {
+        let sql = "SELECT key, sealed FROM conversations JOIN (
+                       SELECT conversation, max(display) AS latest FROM messages INDEXED BY messages_unread
+                       WHERE unread GROUP BY conversation
+                   ) ON key = conversation WHERE name IS NULL ORDER BY latest DESC";
+        self.0.rows(sql, [], |found| Ok((PublicKey(found.get(0)?), self.0.unseal(found.get(1)?)?)))
+    }
+
     /// Where a conversation's last message stands, to be compared with another's.
     pub fn last(&self, conversation: &PublicKey) -> Result<Option<i64>> {
         self.0.value(

@@ -156,6 +156,7 @@ import { shell } from "./shell.js";
  * @property {boolean} online
  * @property {number | null} in_line_seconds About how long a crowded guard keeps this device's reads waiting.
  * @property {string | null} obstacle What keeps mail from moving, besides the link.
+ * @property {boolean} [isCleared] Whether the browser has deleted the web app's files, so that nothing outlasts the tab.
  * @property {boolean} needs_invite Whether that is the invite.
  * @property {boolean} needs_update Whether it is that the network needs a newer program.
  * @property {Progress} progress

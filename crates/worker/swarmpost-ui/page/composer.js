@@ -2,7 +2,7 @@
 
 import { call, changeGroup, fileOf, history, unqueuedFile } from "./api.js";
 import { fromCore } from "./core-words.js";
-import { ask, attempt, find, make, showAll } from "./dom.js";
+import { ask, attempt, fill, find, make, showAll } from "./dom.js";
 import { addressees, detailedBy, isEmpty, keep, originals, recall, send as sendDraft } from "./drafts.js";
 import { isolated, nameOr, size } from "./format.js";
 import { t } from "./language.js";
@@ -293,7 +293,7 @@ const showReplied = attempt(async () => {
   if (!row || !open) return;
   const [entry] = await history(open.key, row, 0, 1);
   if (row !== reply) return;
-  if (entry?.row === row) find("bdi", "replied-text").textContent = briefly(entry, entry.file?.name);
+  if (entry?.row === row) fill(find("bdi", "replied-text"), briefly(entry, entry.file?.name));
   else showDraft({ ...current(), reply: undefined });
 });
 

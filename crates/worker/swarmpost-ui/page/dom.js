@@ -2,6 +2,7 @@
 
 import { fromCore } from "./core-words.js";
 import { t } from "./language.js";
+import { isMixed, withNumbers } from "./numbers.js";
 
 /**
  * @template {keyof HTMLElementTagNameMap} Tag
@@ -24,8 +25,20 @@ export function find(tag, id) {
  */
 export function make(tag, properties, ...children) {
   const element = Object.assign(document.createElement(tag), properties);
-  element.append(...children.filter((child) => child !== false && child !== null));
+  fill(element, ...children);
   return element;
+}
+
+/**
+ * Replaces an element's children. One that takes its direction from its text is for users' text.
+ * @param {HTMLElement} element
+ * @param {(Node | string | false | null)[]} children
+ */
+export function fill(element, ...children) {
+  const nodes = children.filter((child) => child !== false && child !== null);
+  element.replaceChildren(...nodes);
+  if (!((element.dir === "auto" || element.localName === "bdi") && isMixed(element.textContent ?? ""))) return;
+  element.replaceChildren(...nodes.flatMap((node) => (typeof node === "string" ? withNumbers(node) : node)));
 }
 
 /** @type {WeakMap<Element, string>} */

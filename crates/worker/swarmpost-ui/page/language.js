@@ -43,8 +43,21 @@ const catalogue = await fetchCatalogue(wanted).catch(() => new Map());
 export const language = catalogue.size ? wanted : "en";
 const isMirrored = language === "ar";
 
+/** Some browsers give a tag such as `en-US@posix`, which `Intl` refuses. */
+function isWellFormed(/** @type {string} */ tag) {
+  try {
+    return Boolean(new Intl.Locale(tag));
+  } catch {
+    return false;
+  }
+}
+
 /** For dates and numbers: the browser's region of that language, if it has one. Few browsers know Creole's. */
-export const locales = [...navigator.languages.filter((tag) => codeOf(tag) === language), language, "fr"];
+export const locales = [
+  ...navigator.languages.filter((tag) => codeOf(tag) === language && isWellFormed(tag)),
+  language,
+  "fr",
+];
 const numbers = new Intl.NumberFormat(locales);
 const rules = new Intl.PluralRules([language, "fr"]);
 const forms = PLURAL_FORMS.filter((form) => Object(rules.resolvedOptions().pluralCategories).includes(form));

@@ -56,7 +56,7 @@ const draw = attempt(async () => {
   showDevices(state);
   showCourier(state);
   showTimer(open);
-  await Promise.all([showThread(open, state.address), showOwed(state, open), showStaff(state)]);
+  await Promise.all([showThread(open, state), showOwed(state, open), showStaff(state)]);
 });
 
 whenMoved(draw);

@@ -37,7 +37,7 @@ const RECEIPTS = {
 
 /**
  * @param {Entry} entry
- * @param {{inGroup: boolean, me: string, isOver: boolean, mayWrite: boolean}} where It `isOver` if the worker is out
+ * @param {{inGroup: boolean, me: string, isOver: boolean, mayWrite: boolean, isCleared: boolean}} where It `isOver` if the worker is out
  *   of that group.
  * @param {(row: number) => Promise<void>} goTo Shows another message.
  */
@@ -53,7 +53,7 @@ export function drawMessage(entry, where, goTo) {
     signed_out: t("From a device that {owner} has signed out.", { owner }),
     unchecked: t("Not known to be from {owner}.", { owner }),
   };
-  let label = STATES[state];
+  let label = state === "queued" && where.isCleared ? t("Not sent, and lost if this tab closes") : STATES[state];
   if (state === "refused") label = isOver ? because(label, reason) : t("Refused: {reason}. Trying again", { reason });
   if (state === "unknown") label = because(label, reason);
   if (state === "failed" && reason) label = t("Not sent: {reason}", { reason });

@@ -5,6 +5,7 @@ import { attempt, find, make, showAll } from "./dom.js";
 import { isolated, nameOr, time } from "./format.js";
 import { t } from "./language.js";
 import { go } from "./navigation.js";
+import { isMixed, withNumbers } from "./numbers.js";
 import { aimAt } from "./thread.js";
 import { fileTitle } from "./voice.js";
 
@@ -97,10 +98,25 @@ function draw(hit) {
     ),
     make("span", { className: "when" }, time(written_at)),
     hit.superseded && make("span", { className: "excerpt warning" }, t("This order no longer stands")),
-    make("span", { className: "excerpt", dir: "auto" }, excerpt[0], make("mark", {}, excerpt[1]), excerpt[2]),
+    make("span", { className: "excerpt", dir: "auto" }, ...marked(excerpt)),
     !!file && make("span", { className: "excerpt", dir: "auto" }, fileTitle(file.name)),
   );
   return make("li", {}, button);
+}
+
+/**
+ * What was found may be a part of a number, which must stay whole.
+ * @param {string[]} excerpt What comes before it, what was found, and what follows.
+ */
+function marked(excerpt) {
+  const text = excerpt.join("");
+  const edges = [excerpt[0].length, excerpt[0].length + excerpt[1].length];
+  /** @type {(start: number, end: number) => (Node | string)[]} */
+  const draw = (start, end) => {
+    const [from, to] = edges.map((edge) => Math.min(Math.max(edge, start), end));
+    return [text.slice(start, from), from < to ? make("mark", {}, text.slice(from, to)) : "", text.slice(to, end)];
+  };
+  return isMixed(text) ? withNumbers(text, draw) : draw(0, text.length);
 }
 
 /** @param {string} next */

@@ -3,7 +3,7 @@
 import { changeGroup, groupEvents, unread } from "./api.js";
 import { showComposer, showUnqueued, whenSent } from "./composer.js";
 import { fromCore } from "./core-words.js";
-import { attempt, find, make, showAll } from "./dom.js";
+import { attempt, fill, find, make, showAll } from "./dom.js";
 import { isolated, nameOr } from "./format.js";
 import { digits, plural, t } from "./language.js";
 import { drawMessage, offerOneAction } from "./message.js";
@@ -31,6 +31,7 @@ const messages = find("ol", "messages");
 let open;
 let me = "";
 let mayWrite = false;
+let isCleared = false;
 /**
  * Where the reader has asked to go, until that is on the page.
  * @type {Stretch | undefined}
@@ -63,10 +64,10 @@ export function aimAt(key, row) {
 
 /**
  * @param {Conversation | undefined} conversation
- * @param {string} ownAddress
+ * @param {import("./api.js").State} state
  */
-export async function showThread(conversation, ownAddress) {
-  me = ownAddress;
+export async function showThread(conversation, state) {
+  [me, isCleared] = [state.address, !!state.isCleared];
   if (conversation?.key !== open?.key) {
     [asked, shown, hasLater] = [LATEST, [], false];
     [messages, find("ol", "unqueued")].forEach((list) => list.replaceChildren());
@@ -81,7 +82,7 @@ export async function showThread(conversation, ownAddress) {
   if (!open) return showComposer(open, false);
 
   const { name, address, request, blocked, group } = open;
-  find("h2", "title").textContent = nameOr(name, address);
+  fill(find("h2", "title"), nameOr(name, address));
   find("p", "subtitle").textContent = group
     ? describe(group)
     : open.revoked
@@ -181,7 +182,7 @@ async function load() {
 
   const putBack = holdStill(shown);
   [shown, hasLater, asked] = [found.entries, found.hasLater, undefined];
-  const where = { inGroup: !!group, me, mayWrite, isOver: !!group && group.state !== "active" };
+  const where = { inGroup: !!group, me, mayWrite, isCleared, isOver: !!group && group.state !== "active" };
   showAll(
     messages,
     interleave(shown, events, found.hasEarlier).map((item) => ({ item, where })),

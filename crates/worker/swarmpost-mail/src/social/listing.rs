@@ -1,6 +1,7 @@
 //! Conversations and messages as the command line and the chat page show them. The field names are their JSON.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 use data_encoding::HEXLOWER;
 use serde::{Deserialize, Serialize};
@@ -257,7 +258,8 @@ pub fn parse_key(text: &str) -> Result<PublicKey> {
 }
 
 impl Tx<'_> {
-    /// Every contact and group, and the 1,000 other people who wrote or were written to last. The latest comes first.
+    /// Every contact and group, and the 1,000 other people who wrote or were written to last. Whoever has unread mail is
+    /// listed too, but of strangers only the latest 1,000. The latest comes first.
     pub fn conversations(&self) -> Result<Vec<Conversation>> {
         self.conversations_with(UNNAMED_MAX)
     }
@@ -268,8 +270,17 @@ impl Tx<'_> {
     }
 
     fn conversations_with(&self, unnamed: u32) -> Result<Vec<Conversation>> {
+        let mut chosen = BTreeMap::from_iter(self.db.display().conversations(unnamed)?);
+        let mut strangers = 0;
+        for (key, about) in self.db.display().unread_unnamed()? {
+            let is_stranger = self.is_request(&key, &about)?;
+            strangers += u32::from(is_stranger);
+            if !is_stranger || strangers <= unnamed {
+                chosen.insert(key, about);
+            }
+        }
         let mut all = Vec::new();
-        for (key, about) in self.db.display().conversations(unnamed)? {
+        for (key, about) in chosen {
             all.push((self.db.display().last(&key)?, self.conversation(key, about)?));
         }
         all.retain(|(_, one)| one.name.is_some() || one.blocked || one.last.is_some());

@@ -11,6 +11,7 @@ mod histories;
 mod keeping;
 mod labels;
 mod layers;
+mod listing;
 mod lost;
 mod packing;
 mod quotes;

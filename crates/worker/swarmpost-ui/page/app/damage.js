@@ -6,6 +6,9 @@ import { t } from "../language.js";
 export const DAMAGED = t(
   "What this browser keeps has been damaged. Your recovery phrase brings back your contacts and groups, and the mail that has not expired.",
 );
+export const CLEARED = t(
+  "This browser’s data was cleared. Your key and unsent messages will be lost when this tab closes. Keep it open until they have gone, and have your recovery phrase at hand.",
+);
 export const MAY_BE_FULL = t(
   "This device may be full. Free some room, but do not clear the browser’s data: your key and mail are there.",
 );

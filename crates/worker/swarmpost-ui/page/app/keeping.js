@@ -15,7 +15,7 @@ const [notice, installButtons] = [
   ["install", "install-too"].map((id) => find("button", id)),
 ];
 
-let [isKept, hasCodecs, owesAnswer] = [false, false, false];
+let [isKept, hasCodecs, owesAnswer, isLastCopy] = [false, false, false, false];
 /** @type {Record<"quiet" | "unsent", ReturnType<typeof setTimeout> | undefined>} */
 const timers = { quiet: undefined, unsent: undefined };
 
@@ -62,7 +62,8 @@ function after(name, holds, milliseconds, work) {
 }
 
 /** @param {import("../api.js").State} state */
-export function showKeeping({ online, progress, roll_calls }) {
+export function showKeeping({ online, progress, roll_calls, isCleared = false }) {
+  isLastCopy = isCleared;
   owesAnswer = online && roll_calls.some(({ answer }) => answer?.state === "waiting" || answer?.state === "queued");
   const unsent = progress.queued - progress.owed + progress.unknown + progress.refused;
   find("span", "eviction-text").textContent = plural(
@@ -71,7 +72,8 @@ export function showKeeping({ online, progress, roll_calls }) {
     "{count} unsent messages could be lost if this device runs out of room.",
   );
   if (unsent === 0) notice.hidden = true;
-  after("unsent", unsent > 0, UNSENT_MILLISECONDS, () => (notice.hidden = isKept));
+  after("unsent", unsent > 0, UNSENT_MILLISECONDS, () => (notice.hidden = isKept || isLastCopy));
+  if (isCleared) [notice.hidden, find("div", "phrase-notice").hidden] = [true, false];
 
   // So that photos work later, with no host.
   const isQuiet = online && !hasCodecs && !progress.low_data && progress.fetch_bytes_left + unsent === 0;
@@ -81,7 +83,7 @@ export function showKeeping({ online, progress, roll_calls }) {
 // The core ends with the tab. So an answer leaves now, while the browser asks whether to close it.
 addEventListener("beforeunload", (event) => {
   // A lock or a wipe has taken the page's own handler away, and must not wait.
-  if (!owesAnswer || !window.onbeforeunload) return;
+  if (!(owesAnswer || isLastCopy) || !window.onbeforeunload) return;
   call("SendReplies", { unless_staying: false }).catch(() => {});
   event.preventDefault();
 });

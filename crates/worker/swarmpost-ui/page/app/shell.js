@@ -4,7 +4,7 @@ import { keyBytes } from "../api.js";
 import { t } from "../language.js";
 import { showAccount } from "./account.js";
 import { Ended } from "./calls.js";
-import { noteDamage } from "./damage.js";
+import { CLEARED, noteDamage } from "./damage.js";
 import { entered, wipe } from "./entrance.js";
 import { showKeeping } from "./keeping.js";
 import { notify } from "./notifications.js";
@@ -58,6 +58,7 @@ export const shell = {
       });
     });
     state.obstacle &&= noteDamage(state.obstacle);
+    if (state.isCleared) state.obstacle = CLEARED;
     for (const one of state.lacksCodecs ? state.unqueued : []) {
       if (one.file_name && one.preparation !== "voice") one.problem ??= { text: AWAITS_CODECS, isUnsure: true };
     }

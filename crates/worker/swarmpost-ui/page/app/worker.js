@@ -34,6 +34,8 @@ let [free, measuredAt] = [Infinity, -1];
 let preparing = Promise.resolve();
 /** Whether the files that are to be sent wait for the codecs' download. */
 let lacksCodecs = false;
+/** Whether the browser has deleted the site's files. The core's stay open, but end with this thread. */
+let isCleared = false;
 
 /** @param {number} milliseconds */
 const pause = (milliseconds) => new Promise((resolve) => setTimeout(resolve, milliseconds));
@@ -87,6 +89,15 @@ async function tryInvite(invite, rtcPort) {
     throw new Error("no relay in it answered");
   } finally {
     trial.close();
+  }
+}
+
+/** No write fails after a clearing, so only the folder's absence shows it. */
+async function lookForHome() {
+  try {
+    await (await navigator.storage.getDirectory()).getDirectoryHandle("home");
+  } catch (error) {
+    isCleared ||= Object(error).name === "NotFoundError";
   }
 }
 
@@ -190,6 +201,11 @@ async function prepareForCourier() {
 
 async function lookAround() {
   setInterval(measureRoom, RETRY_MILLISECONDS);
+  setInterval(async () => {
+    const wasCleared = isCleared;
+    await lookForHome();
+    if (isCleared !== wasCleared) watchers.splice(0).forEach((watcher) => watcher());
+  }, RETRY_MILLISECONDS);
   for (; !isClosed; await pause(RETRY_MILLISECONDS)) await prepareWaiting();
 }
 
@@ -237,7 +253,8 @@ answer(
 
     async nextState(change) {
       if (change === firstChange + revision) await new Promise((resolve) => watchers.push(() => resolve(null)));
-      return { ...ask("GetOverview", {}), change: firstChange + revision, lacksCodecs };
+      await lookForHome();
+      return { ...ask("GetOverview", {}), change: firstChange + revision, lacksCodecs, isCleared };
     },
 
     async call(call) {
