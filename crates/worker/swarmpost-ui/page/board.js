@@ -2,7 +2,7 @@
 
 import { call } from "./api.js";
 import { postWords } from "./core-words.js";
-import { ask, attempt, find, make, showAll, submitsOnce } from "./dom.js";
+import { ask, attempt, fill, find, make, showAll, submitsOnce } from "./dom.js";
 import { nameOr, time } from "./format.js";
 import { digits, plural, t } from "./language.js";
 import { offerSpeech } from "./recorder.js";
@@ -126,7 +126,7 @@ const refresh = attempt(async () => {
 /** @param {Board} board */
 function show({ call: one, versions, counts, partial, gaps, people, left_out, unknown_left_out }) {
   const deleted = t("It was deleted here, so this has only those who have replied since.");
-  find("p", "board-order").textContent = partial ? deleted : postWords(one.text ?? "") || (one.file && t("Voice note"));
+  fill(find("p", "board-order"), partial ? deleted : postWords(one.text ?? "") || (one.file && t("Voice note")));
   const isUnsent = ["queued", "unknown", "refused"].includes(one.state ?? "");
   const change = one.closed ? t("Closed") : versions.length > 1 && t("Version {version}", { version: versions.length });
   const answers = t("Answers {when}.", { when: asOf(one) });
