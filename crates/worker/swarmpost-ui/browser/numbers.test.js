@@ -14,7 +14,8 @@ const [POSITION, PHONE] = ["-1.29, 36.82", "+254 700 111 222"];
  */
 const asDrawn = (locator) =>
   locator.evaluate((element) => {
-    const [drawn, texts] = [[], document.createTreeWalker(element, NodeFilter.SHOW_TEXT)];
+    const drawn = [];
+    const texts = document.createTreeWalker(element, NodeFilter.SHOW_TEXT);
     while (texts.nextNode()) {
       for (const { 0: letter, index } of String(texts.currentNode.nodeValue).matchAll(/[ -~]/g)) {
         const range = new Range();
