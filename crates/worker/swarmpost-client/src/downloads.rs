@@ -87,11 +87,15 @@ impl Downloads {
 
         let files = client.call(StoredFiles { rows: rows.map(<[Row]>::to_vec) })?;
         let (going, mut kept) = (BTreeSet::from_iter(files.iter().map(|file| file.row)), None);
+        // Many files may have one size, so each is read only once to find its message.
+        let mut by_contents = BTreeMap::new();
         for file in &files {
             let row = file.row;
-            let Some(alike) = by_size.get(&file.bytes) else { continue };
+            let Some(paths) = by_size.get(&file.bytes) else { continue };
             let Some(message) = unless_damaged(client.content(row))? else { continue };
-            for path in alike {
+            let sorted = by_contents.entry(file.bytes).or_insert_with(|| sort_by_contents(paths));
+            let alike = [Some(*blake3::hash(&message.data).as_bytes()), None].map(|hash| sorted.get(&hash));
+            for path in alike.into_iter().flatten().flatten() {
                 // The worker has put it there. If it cannot be read, it may be a copy.
                 if path.parent() != Some(&self.0) {
                     let may_be_copy = unless_gone(Self::is_copy(path, &message.data)).unwrap_or(true);
@@ -128,6 +132,16 @@ impl Downloads {
         }
         Ok(staying.into_iter().collect())
     }
+}
+
+/// The plain files among `paths`, by the hash of their contents. Those that cannot be read have none.
+fn sort_by_contents(paths: &[PathBuf]) -> BTreeMap<Option<[u8; 32]>, Vec<PathBuf>> {
+    let mut sorted = BTreeMap::<_, Vec<_>>::new();
+    for path in paths.iter().filter(|path| path.symlink_metadata().map_or(true, |facts| facts.is_file())) {
+        let hash = fs::read(path).ok().map(|data| *blake3::hash(&data).as_bytes());
+        sorted.entry(hash).or_default().push(path.clone());
+    }
+    sorted
 }
 
 /// An earlier release kept no list. It wrote each file that came under its `name`, or that and a number.

@@ -1,7 +1,7 @@
 //! Answers what letters ask of people and groups, and what the engine asks of them about a mailbox.
 
 use swarmpost_base::{MailboxId, MessageId, PublicKey, ShardId, SigningKey, WallTime};
-use swarmpost_envelope::{Address, DeviceKeys, MailboxKeys, Opened, Tally, Timer};
+use swarmpost_envelope::{Address, DeviceKeys, MailboxKeys, Message, Opened, Tally, Timer};
 use swarmpost_store::{Keys, Listed, Mailbox, Record};
 use swarmpost_wire::custody::Stub;
 use swarmpost_wire::mail::{Item, Op};
@@ -112,7 +112,23 @@ impl Gate for Tx<'_> {
     }
 
     fn is_needless(&self, Listed { conversation, record, .. }: &Listed) -> Result<bool> {
-        self.is_void(conversation, record)
+        Ok(self.what_stands(conversation, record)?.is_void())
+    }
+
+    fn is_superseded(&self, conversation: &PublicKey, id: MessageId, message: &Message) -> Result<bool> {
+        self.is_own_revised(conversation, id, message)
+    }
+
+    fn is_withdrawn(&self, row: Row) -> Result<bool> {
+        Tx::is_withdrawn(self, row)
+    }
+
+    fn says_nothing_new(&self, conversation: &PublicKey, record: &Record) -> Result<bool> {
+        self.is_needless_revision(conversation, record)
+    }
+
+    fn date_to_keep(&self, record: &Record, at: WallTime, was_lost: bool) -> Result<Option<WallTime>> {
+        self.stored_since(record, at, was_lost)
     }
 
     fn timer_of(&self, row: Row, record: &Record) -> Result<Option<Timer>> {

@@ -86,7 +86,7 @@ impl Tx<'_> {
         let sum = |count: fn(&Mailbox) -> u64| mailboxes.iter().map(count).fold(0, u64::saturating_add);
         let [refused, unknown, upload_parts] = outbox.counts()?;
         let ((downloads, download_bytes), (held, held_expires_at)) =
-            (files.wanted_totals()?, files.held_totals()?);
+            (files.wanted_totals()?, self.held_totals()?);
         let mut expired = sum(|mailbox| mailbox.expired);
         for mailbox in mailboxes.iter().filter(|mailbox| mailbox.expired > 0) {
             expired = expired.saturating_sub(self.db.sent().expired_count(&echoes_of(mailbox))?);

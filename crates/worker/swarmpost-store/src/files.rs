@@ -184,10 +184,10 @@ impl Files<'_> {
         self.0.value("SELECT EXISTS (SELECT 1 FROM downloads WHERE wanted)", [])
     }
 
-    /// How many downloads are held back, and when the first of them expires.
-    pub fn held_totals(&self) -> Result<(u64, Option<WallTime>)> {
-        let first: Option<i64> =
-            self.0.value("SELECT min(expires_at) FROM downloads WHERE NOT wanted", [])?;
-        Ok((self.0.count("downloads WHERE NOT wanted")?, first.map(|at| WallTime(at as u64))))
+    /// The downloads that are held back, each with when it expires.
+    pub fn held(&self) -> Result<Vec<(Row, WallTime)>> {
+        self.0.rows("SELECT row, expires_at FROM downloads WHERE NOT wanted", [], |found| {
+            Ok((found.get(0)?, WallTime(found.get::<_, i64>(1)? as u64)))
+        })
     }
 }

@@ -212,6 +212,12 @@ impl Messages<'_> {
         Ok(self.0.column(sql, (id.0, conversation.0, outgoing))?.pop())
     }
 
+    /// A conversation's messages whose IDs are among these.
+    pub fn among(&self, conversation: &PublicKey, ids: RangeInclusive<MessageId>) -> Result<Vec<Row>> {
+        let sql = "SELECT row FROM messages INDEXED BY messages_by_id WHERE id BETWEEN ? AND ? AND conversation = ?";
+        self.0.column(sql, (ids.start().0, ids.end().0, conversation.0))
+    }
+
     /// The received messages whose IDs are among these, in one conversation or in any.
     pub fn received_among(
         &self,

@@ -26,7 +26,7 @@ pub struct Record {
     pub body: Body,
     /// Present if this device wrote it.
     pub to: Option<To>,
-    /// For received mail: when its swarm saved it, if that said. For mail to a person: when its sender last heard so.
+    /// When its swarm saved it, if that said. Of this device's posts, only corrections and withdrawals have that.
     #[serde(deserialize_with = "or_default")]
     pub saved_at: Option<WallTime>,
     /// For received mail: the keys that vouch for it besides its author's, the latest first.

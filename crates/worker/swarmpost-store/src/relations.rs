@@ -46,6 +46,14 @@ impl Relations<'_> {
         self.0.column(sql, [self.name(conversation, letter)])
     }
 
+    /// Those of them that are hidden.
+    pub fn hidden_about(&self, conversation: &PublicKey, letter: (PublicKey, MessageId)) -> Result<Vec<Row>> {
+        self.0.column(
+            "SELECT row FROM relations WHERE about = ? AND is_hidden",
+            [self.name(conversation, letter)],
+        )
+    }
+
     fn name(&self, conversation: &PublicKey, (author, id): (PublicKey, MessageId)) -> [u8; 20] {
         self.0.database.vault.blind(&[&conversation.0[..], &author.0, &id.0].concat())
     }

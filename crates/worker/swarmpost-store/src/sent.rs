@@ -25,6 +25,12 @@ pub struct Meaning {
     /// The timer that a deleted message had.
     #[serde(deserialize_with = "or_default")]
     pub timer_seconds: Option<u32>,
+    /// Whether a correction or withdrawal was deleted before it was known to be saved.
+    #[serde(deserialize_with = "or_default")]
+    pub is_unconfirmed: bool,
+    /// The ID of the message that such a one changed, and whether that has a label.
+    #[serde(deserialize_with = "or_default")]
+    pub revises: Option<(MessageId, bool)>,
 }
 
 /// See [`Transaction::sent`].

@@ -8,13 +8,13 @@ use super::devices::link;
 use super::*;
 
 impl Org {
-    fn lines(&self, worker: Worker, conversation: PublicKey) -> Vec<Line> {
+    pub(super) fn lines(&self, worker: Worker, conversation: PublicKey) -> Vec<Line> {
         let all = |tx: &Tx| tx.history(&conversation, None, 99)?.into_iter().map(|it| tx.line(it)).collect();
         self.world.look(worker, all)
     }
 
     /// The texts that stand under their author's name.
-    fn standing(&self, worker: Worker, conversation: PublicKey) -> Vec<String> {
+    pub(super) fn standing(&self, worker: Worker, conversation: PublicKey) -> Vec<String> {
         let lines = self.lines(worker, conversation).into_iter();
         lines.filter(|it| it.doubt.is_none() && !it.text.is_empty()).map(|it| it.text).collect()
     }
@@ -34,11 +34,11 @@ impl Org {
     }
 
     /// What each of two people calls their conversation, or their team.
-    fn keys(&self, [one, other]: [Worker; 2], is_post: bool) -> [PublicKey; 2] {
+    pub(super) fn keys(&self, [one, other]: [Worker; 2], is_post: bool) -> [PublicKey; 2] {
         if is_post { [self.key(one, TEAM); 2] } else { [other, one].map(|it| self.world.address(it).0) }
     }
 
-    fn lose_all_since(&mut self, swarms: impl FnOnce(&mut World)) {
+    pub(super) fn lose_all_since(&mut self, swarms: impl FnOnce(&mut World)) {
         swarms(&mut self.world);
         self.world.run(Duration::from_mins(1));
         self.world.start_new_history();

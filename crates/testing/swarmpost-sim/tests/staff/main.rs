@@ -17,6 +17,8 @@ mod letters;
 mod losses;
 mod outsiders;
 mod posters;
+mod revising;
+mod revising_stories;
 mod roll_calls;
 mod shut_out;
 mod silence;

@@ -76,7 +76,7 @@ queries!(
 
     /// The first `limit` messages whose files are still in the swarm.
     fn WaitingFiles(tx: &Tx, limit: u32) -> Result<Vec<Row>> {
-        Ok(tx.tables().files().downloads(limit)?)
+        tx.awaited_files(limit)
     }
 
     /// A stretch of a conversation for a person to read: so many messages `before` a row, and so many `from` it on.

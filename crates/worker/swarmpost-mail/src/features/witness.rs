@@ -12,7 +12,7 @@ use crate::{Result, Tx};
 pub(crate) struct Witness {
     pub id: MessageId,
     /// `None` for the worker's own sent mail, which is never in doubt.
-    saved_at: Option<WallTime>,
+    pub saved_at: Option<WallTime>,
 }
 
 impl Witness {

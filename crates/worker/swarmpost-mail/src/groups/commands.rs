@@ -267,7 +267,10 @@ impl Tx<'_> {
             names.insert((Address(record.from), record.id), self.entry(moved)?.reference());
             timer.map_or(Ok(()), |seconds| self.timers().limit(moved, seconds)).map(|()| moved)
         };
-        self.db.outbox().never_saved_for(&MailboxId(*from))?.into_iter().map(move_one).collect()
+        self.without_stray_revisions(self.db.outbox().never_saved_for(&MailboxId(*from))?)?
+            .into_iter()
+            .map(move_one)
+            .collect()
     }
 
     /// Has a group's record fetched. A change is judged by the record that the device has, so one that was turned down

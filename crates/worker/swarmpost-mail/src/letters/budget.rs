@@ -1,7 +1,9 @@
 //! Which files are fetched unasked. The rest wait in the swarm, so that the disk always has room for text.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
-use swarmpost_base::PublicKey;
+use swarmpost_base::{PublicKey, WallTime};
 use swarmpost_envelope::Manifest;
 use swarmpost_store::{Body, Listed, Setting};
 
@@ -9,6 +11,8 @@ use crate::letters::stored;
 use crate::{Disk, Error, Result, Row, Tx};
 
 const BUDGET: Setting<(u64, u64)> = Setting::new("disk budget");
+/// The files that were held because they had been withdrawn, so that counting the others need open no message.
+const WITHHELD: Setting<BTreeSet<Row>> = Setting::new("withdrawn files");
 const LOW_DATA: Setting<bool> = Setting::new("low data");
 
 /// What files leave free on the disk: room for some 20,000 texts, and for the store's log.
@@ -92,7 +96,8 @@ impl Tx<'_> {
         let listed = self.listed(row)?;
         let bytes = stored::manifest(&listed.record).map_or(0, cost);
         let is_welcome = (!self.low_data()? || self.is_urgent_speech(&listed)?)
-            && !self.gate().is_blocked(&listed.record.from)?;
+            && !self.gate().is_blocked(&listed.record.from)?
+            && !self.gate().is_withdrawn(row)?;
         if is_welcome && self.fits(&listed.conversation, bytes)? && self.check_room(bytes).is_ok() {
             self.want(row, &listed.conversation, bytes)?;
         }
@@ -115,6 +120,41 @@ impl Tx<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Leaves a file in its swarm, if it is still to come and has been withdrawn.
+    pub(crate) fn hold_if_withdrawn(&self, row: Row) -> Result<()> {
+        if self.db.files().download(row)?.is_none() || !self.gate().is_withdrawn(row)? {
+            return Ok(());
+        }
+        let mut all = self.withheld()?;
+        all.insert(row);
+        self.set_setting(WITHHELD, &all)?;
+        self.downloading().hold(row)
+    }
+
+    /// The files that are still held for that reason.
+    fn withheld(&self) -> Result<BTreeSet<Row>> {
+        let mut all = BTreeSet::new();
+        for row in self.setting(WITHHELD)?.unwrap_or_default() {
+            let is_held = self.db.files().download(row)?.is_some_and(|it| !it.wanted);
+            all.extend((is_held && self.gate().is_withdrawn(row)?).then_some(row));
+        }
+        Ok(all)
+    }
+
+    /// The first `limit` messages whose parts are downloading or held, and have not been withdrawn.
+    pub fn awaited_files(&self, limit: u32) -> Result<Vec<Row>> {
+        let awaited = |row| self.gate().is_withdrawn(row).map(|is_withdrawn| (!is_withdrawn).then_some(row));
+        let rows = self.db.files().downloads(u32::MAX)?.into_iter();
+        rows.map(awaited).filter_map(Result::transpose).take(limit as usize).collect()
+    }
+
+    /// How many of those are held, and when the first expires.
+    pub(crate) fn held_totals(&self) -> Result<(u64, Option<WallTime>)> {
+        let (mut held, withheld) = (self.db.files().held()?, self.withheld()?);
+        held.retain(|(row, _)| !withheld.contains(row));
+        Ok((held.len() as u64, held.into_iter().map(|(_, expires_at)| expires_at).min()))
     }
 
     /// Wants the held files that fit, now that somebody is no longer a stranger.

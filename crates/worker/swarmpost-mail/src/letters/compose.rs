@@ -80,6 +80,8 @@ impl Tx<'_> {
         let id = self.id_to_queue(&draft.conversation, id, packed)?;
         if self.went_as_text_alone(&draft.conversation, id)? {
             return Err(InputError::IdRetired.into());
+        } else if self.gate().is_superseded(&draft.conversation, id, packed.message())? {
+            return Err(InputError::Superseded.into());
         }
         let meaning = self.meaning(&draft.conversation, id)?;
         match (self.find(&draft.conversation, id, true)?, meaning) {

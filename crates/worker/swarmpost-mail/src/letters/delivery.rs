@@ -22,7 +22,61 @@ pub struct Delivery {
     pub state: State,
 }
 
+/// What its author knows of whether a letter reaches its readers, from the least to the most.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Reach {
+    /// It has certainly not left, and will not.
+    Never,
+    /// It was given up after an attempt, has failed, or is being refused. Nothing may count on it, or on its absence.
+    Perhaps,
+    /// It is in the outbox, and nothing is known to stop it.
+    OnItsWay,
+    Saved,
+}
+
+impl Reach {
+    pub fn of(state: &State) -> Self {
+        match state {
+            State::Cancelled => Self::Never,
+            State::Abandoned | State::Failed | State::Refused(_) => Self::Perhaps,
+            State::Queued | State::Sending | State::Unknown => Self::OnItsWay,
+            State::Saved | State::Delivered | State::Downloading | State::Held { .. } | State::Lost => {
+                Self::Saved
+            }
+        }
+    }
+}
+
 impl Tx<'_> {
+    pub(crate) fn reach_of(&self, row: Row) -> Result<Reach> {
+        Ok(match self.entry(row) {
+            Ok(entry) if entry.state == State::Unknown && self.outgoing().last_refusal(row)?.is_some() => {
+                Reach::Perhaps
+            }
+            Ok(entry) => Reach::of(&entry.state),
+            // Damage must not bring back the words that it has replaced.
+            Err(Error::Damaged(_)) => Reach::Saved,
+            Err(error) => return Err(error),
+        })
+    }
+
+    /// The same for one of the worker's letters that may have been deleted, or be another device's.
+    pub(crate) fn reach_of_id(&self, conversation: &PublicKey, id: MessageId) -> Result<Reach> {
+        match self.find(conversation, id, true)? {
+            Some(row) => self.reach_of(row),
+            None if self.meaning(conversation, id)?.is_some_and(|it| it.is_unconfirmed) => Ok(Reach::Perhaps),
+            None => Ok(Reach::Saved),
+        }
+    }
+
+    /// [`Tx::cancel`], for words that no longer stand. If they were only going again, nothing is left to tell of that.
+    pub(crate) fn call_back(&self, row: Row) -> Result<()> {
+        if self.cancel(row)? && self.db.deliveries().was_saved(row)? {
+            self.db.messages().set_phase(row, Phase::Done)?;
+        }
+        Ok(())
+    }
+
     /// The row that shows a message. For a note to oneself it is the sent half, if that is here.
     pub fn row_of(&self, conversation: &PublicKey, message: MessageRef) -> Result<Option<Row>> {
         if message.author == self.identity().address()

@@ -110,7 +110,7 @@ impl Downloading<'_> {
     }
 
     /// Leaves a message's parts in the swarm, until they are asked for again.
-    fn hold(&self, row: Row) -> Result<()> {
+    pub(crate) fn hold(&self, row: Row) -> Result<()> {
         self.0.changes.borrow_mut().downloads = true;
         Ok(self.0.db.files().remove_parts(row).and_then(|()| self.0.db.files().hold(row))?)
     }
@@ -216,6 +216,7 @@ impl Tx<'_> {
     ) -> Result<()> {
         let bytes = stored::manifest(record).map_or(0, |manifest| manifest.sealed_bytes() as u64);
         self.db.files().add_download(row, &record.mailbox, number, bytes, expires_at)?;
+        self.hold_if_withdrawn(row)?;
         self.want_if_it_fits(row)
     }
 

@@ -91,7 +91,7 @@ pub struct Entry {
     pub unread: bool,
     /// When it was queued or its head arrived, by the device's clock.
     pub stored_at: WallTime,
-    /// For received mail: when its swarm saved it, if that said. For mail to a person: when its sender last heard so.
+    /// When its swarm saved it, if that said. Of this device's posts, only corrections and withdrawals have that.
     pub saved_at: Option<WallTime>,
 }
 

@@ -1,7 +1,7 @@
 //! What letters must ask of people and groups: who may come in, and how mail leaves.
 
 use swarmpost_base::{MailboxId, MessageId, PublicKey, ShardId, SigningKey, WallTime};
-use swarmpost_envelope::{Address, DeviceKeys, GroupKeys, MailboxKeys, Opened, Tally, Timer};
+use swarmpost_envelope::{Address, DeviceKeys, GroupKeys, MailboxKeys, Message, Opened, Tally, Timer};
 use swarmpost_store::{Listed, Mailbox, Record};
 use swarmpost_wire::custody::Stub;
 use swarmpost_wire::mail::{Item, Op};
@@ -89,6 +89,18 @@ pub(crate) trait Gate {
 
     /// Whether the worker has taken back or replaced all that a letter says, so that its loss is no failure.
     fn is_needless(&self, letter: &Listed) -> Result<bool>;
+
+    /// Whether the worker has corrected or withdrawn the `message` that they would queue as `id`.
+    fn is_superseded(&self, conversation: &PublicKey, id: MessageId, message: &Message) -> Result<bool>;
+
+    /// Whether a message's author has taken it back.
+    fn is_withdrawn(&self, row: Row) -> Result<bool>;
+
+    /// Whether a letter says only what its conversation shows already.
+    fn says_nothing_new(&self, conversation: &PublicKey, record: &Record) -> Result<bool>;
+
+    /// The date that a sent letter keeps, if any, once its swarm has answered with the date `at`.
+    fn date_to_keep(&self, record: &Record, at: WallTime, was_lost: bool) -> Result<Option<WallTime>>;
 
     /// The timer that a letter leaves with.
     fn timer_of(&self, row: Row, record: &Record) -> Result<Option<Timer>>;

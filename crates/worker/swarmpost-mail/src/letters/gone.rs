@@ -45,7 +45,14 @@ impl Incoming<'_> {
         if mailbox.left.take_if(|left| left.last <= gone).is_some() {
             mailboxes.put(&mailbox)?;
         }
-        let (cursor, file) = (cursor_of(&mailbox), mailboxes.first_without_parts(name, gone)?);
+        let (cursor, mut file) = (cursor_of(&mailbox), mailboxes.first_without_parts(name, gone)?);
+        // Nobody can save a file that has been withdrawn.
+        while let Some(number @ 1..) = file
+            && let Some(row) = mailboxes.download_at(name, number)?
+            && self.0.gate().is_withdrawn(row)?
+        {
+            file = mailboxes.first_without_parts(name, number)?;
+        }
         let needed = file
             .into_iter()
             .chain(mailbox.left.map(|left| left.first))

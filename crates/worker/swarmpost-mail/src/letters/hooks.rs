@@ -74,6 +74,11 @@ pub(crate) trait Feature {
         Ok(())
     }
 
+    /// A letter that has just been saved has been given its swarm's date.
+    fn dated(&self, tx: &Tx, row: Row, conversation: &PublicKey, record: &Record) -> Result<()> {
+        Ok(())
+    }
+
     /// A letter is about to be deleted for good.
     fn deleting(&self, tx: &Tx, row: Row, conversation: &PublicKey, record: &Record) -> Result<()> {
         Ok(())

@@ -4,12 +4,12 @@
 //! the first a swarm matches two devices' messages, and by the second their sender tells whether they are the same. A
 //! swarm names parts by the whole, so parts that differ are never mixed.
 
-use data_encoding::HEXLOWER;
 use swarmpost_base::{MessageId, PublicKey, codec};
 use swarmpost_envelope::{LABEL_BYTES_MAX, Message, Packed};
 use swarmpost_store::{Body, Record};
 
 use crate::input_error::InputError;
+use crate::letters::repeats::spelt_id;
 use crate::letters::stored;
 use crate::letters::take::short_hash;
 use crate::{Result, Row, Tx};
@@ -77,8 +77,7 @@ impl Tx<'_> {
 
     /// The ID of the worker's message that had no label, and so was printed as `text`.
     fn printed_id(&self, conversation: &PublicKey, text: &str) -> Result<Option<MessageId>> {
-        let bytes = HEXLOWER.decode(text.as_bytes()).ok().and_then(|bytes| bytes.try_into().ok());
-        let Some(id) = bytes.map(MessageId) else { return Ok(None) };
+        let Some(id) = spelt_id(text) else { return Ok(None) };
         let is_own = self.is_used(conversation, id)? || self.others_copy(conversation, id..=id)?.is_some();
         Ok(is_own.then_some(id))
     }

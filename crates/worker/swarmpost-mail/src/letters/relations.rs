@@ -52,9 +52,11 @@ impl Tx<'_> {
     }
 
     /// Nobody can see or delete a hidden letter, so it stays only if the letter that it is about is here, or may yet come.
+    /// Nor does a letter stay that says only what is shown already.
     pub(crate) fn is_worth_keeping(&self, Letter { conversation, record }: &Letter) -> Result<bool> {
         let rules = stored::rules(record);
         Ok(match stored::blank(record.purpose).about {
+            Some(_) if self.gate().says_nothing_new(conversation, record)? => false,
             _ if rules.is_shown || !rules.is_kept => rules.is_kept,
             _ if self.subject_of_hidden(conversation, record)?.is_some() => true,
             Some(about) => {
@@ -64,7 +66,12 @@ impl Tx<'_> {
         })
     }
 
-    fn has_had(&self, conversation: &PublicKey, beside: &Record, letter: MessageRef) -> Result<bool> {
+    pub(crate) fn has_had(
+        &self,
+        conversation: &PublicKey,
+        beside: &Record,
+        letter: MessageRef,
+    ) -> Result<bool> {
         let is_own = letter.author == self.identity().address();
         Ok(is_own && self.meaning(conversation, letter.id)?.is_some()
             || !self.first_sight(&beside.mailbox, letter.id)?
@@ -73,10 +80,8 @@ impl Tx<'_> {
 
     /// Deletes the hidden letters about one that has been deleted. One that is in the outbox is still owed to its readers.
     pub(crate) fn delete_hidden_about(&self, conversation: &PublicKey, record: &Record) -> Result<()> {
-        for row in self.db.relations().about(conversation, (record.from, record.id))? {
-            if self.is_hidden(row)? {
-                self.delete_unless_unsent(row)?;
-            }
+        for row in self.db.relations().hidden_about(conversation, (record.from, record.id))? {
+            self.delete_unless_unsent(row)?;
         }
         Ok(())
     }

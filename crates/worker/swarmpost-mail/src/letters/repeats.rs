@@ -179,6 +179,11 @@ pub(crate) fn label_name(conversation: &PublicKey, record: &Record) -> Option<[u
 /// The ID that a message's label spells, if any.
 pub(crate) fn labelled_as(body: &Body) -> Option<MessageId> {
     let Body::Chat { label: Some(label), .. } = body else { return None };
+    spelt_id(label)
+}
+
+/// The ID that is printed as `label`, if any.
+pub(crate) fn spelt_id(label: &str) -> Option<MessageId> {
     Some(MessageId(HEXLOWER.decode(label.as_bytes()).ok()?.try_into().ok()?))
 }
 

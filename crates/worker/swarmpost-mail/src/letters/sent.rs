@@ -1,6 +1,6 @@
 //! What an ID stands for. That is kept apart from its message, which can be deleted.
 
-use swarmpost_base::{MessageId, PublicKey, codec};
+use swarmpost_base::{MessageId, PublicKey, WallTime, codec};
 use swarmpost_envelope::{Message, Packed};
 use swarmpost_store::{Body, Keys, Mailbox, Meaning, Phase, Purpose, Record};
 
@@ -33,7 +33,17 @@ impl Tx<'_> {
             .meaning(conversation, record.id)?
             .map_or((false, None), |it| (it.was_urgent, it.timer_seconds));
         let Record { device, sequence, .. } = *record;
-        let meaning = Meaning { row, content, parts, device, sequence, was_urgent, timer_seconds };
+        let meaning = Meaning {
+            row,
+            content,
+            parts,
+            device,
+            sequence,
+            was_urgent,
+            timer_seconds,
+            is_unconfirmed: false,
+            revises: None,
+        };
         self.put_meaning(conversation, record.id, &meaning)
     }
 
@@ -80,7 +90,7 @@ impl Tx<'_> {
         })
     }
 
-    fn amend_meaning(
+    pub(crate) fn amend_meaning(
         &self,
         conversation: &PublicKey,
         id: MessageId,
@@ -89,6 +99,20 @@ impl Tx<'_> {
         let Some(mut meaning) = self.meaning(conversation, id)? else { return Ok(()) };
         amend(&mut meaning);
         self.put_meaning(conversation, id, &meaning)
+    }
+
+    /// Hears the date that a swarm has given a request, in which it saved this letter.
+    pub(crate) fn date_sent(&self, row: Row, at: WallTime, was_lost: bool) -> Result<()> {
+        let Some((conversation, mut record)) = self.db.messages().conversation(row)?.zip(self.intact(row)?)
+        else {
+            return Ok(());
+        };
+        record.saved_at = self.gate().date_to_keep(&record, at, was_lost)?;
+        if record.saved_at.is_none() {
+            return Ok(());
+        }
+        self.db.messages().put(row, &record)?;
+        self.tell(|feature| feature.dated(self, row, &conversation, &record))
     }
 
     /// Hears that a post of the worker's has been met in its group's mailbox. Returns whether this device wrote it.
@@ -100,8 +124,11 @@ impl Tx<'_> {
         let Some(row) = remembered.map_or_else(|| self.find(group, id, true), |row| Ok(Some(row)))? else {
             return Ok(false);
         };
-        // It came from a backup as unsent, or was cancelled too late.
-        if self.entry(row).is_ok_and(|entry| entry.id == id && entry.state == State::Abandoned) {
+        // It came from a backup as unsent, was cancelled too late, or has gone from another device.
+        if self
+            .entry(row)
+            .is_ok_and(|it| it.id == id && matches!(it.state, State::Abandoned | State::Cancelled))
+        {
             self.db.messages().set_phase(row, Phase::Done)?;
         }
         if let Some(time) = self.db.display().time(row)? {

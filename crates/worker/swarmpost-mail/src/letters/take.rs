@@ -102,13 +102,14 @@ impl Tx<'_> {
             self.db.messages().mark_one_read(row)?;
         }
         self.tell(|feature| feature.taken(self, row, letter, via))?;
+        let stays = self.is_worth_keeping(letter)?;
         match via {
             Via::Ahead(head) => self.db.ahead().mark_early(row, &record.mailbox, &head.digest)?,
-            _ if record.to.is_some() || stored::parts(record) > 0 => {}
+            _ if !stays || record.to.is_some() || stored::parts(record) > 0 => {}
             Via::Cursor(head) => self.deliver(row, record, head.digest)?,
             Via::OtherStore(was) => self.deliver_carried(row, was.is_new)?,
         }
-        if self.is_worth_keeping(letter)? { Ok(true) } else { self.delete(row).map(|()| false) }
+        if stays { Ok(true) } else { self.delete(row).map(|()| false) }
     }
 
     fn place_head(&self, row: Row, letter: &Letter, head: Head, time: Time, is_early: bool) -> Result<()> {

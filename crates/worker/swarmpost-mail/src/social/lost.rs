@@ -2,37 +2,38 @@
 
 use swarmpost_base::WallTime;
 use swarmpost_map::{Date, WorkerMap};
-use swarmpost_store::Loss;
+use swarmpost_store::{Loss, To};
 
+use crate::features::revisions::Stands;
 use crate::groups::staff::Doubt;
 use crate::social::InputError;
-use crate::{Entry, Error, Result, Row, Tx};
+use crate::{Entry, Result, Row, Tx};
 
 impl Tx<'_> {
     /// Sends a message again that was left to its sender after a loss, or has expired. Asking twice sends it once.
     pub fn resend_lost(&self, row: Row) -> Result<()> {
         let entry = self.entry(row)?;
         let record = self.listed(row)?.record;
-        let is_void = self.is_void(&entry.conversation, &record)?;
-        match entry.loss.filter(|_| entry.outgoing) {
-            Some(Loss::GivenUp) if entry.file_deleted => Err(InputError::LostAndDeleted(row).into()),
-            Some(Loss::GivenUp) if !is_void && self.repeat_correction(&entry.conversation, &record)? => {
-                self.resend(row)
+        let stands =
+            if entry.outgoing { self.what_stands(&entry.conversation, &record)? } else { Stands::Whole };
+        let has_expired = matches!(record.to, Some(To::Person))
+            && self.has_expired(&entry)?
+            && self.timers().of(row, entry.id)?.is_none();
+        let is_owed = has_expired || entry.outgoing && entry.loss == Some(Loss::GivenUp);
+        let refusal = match stands {
+            _ if is_owed && !self.can_be_sent(row, &record)? => InputError::LostAndDeleted(row),
+            Stands::Whole if is_owed => return self.resend(row),
+            Stands::FileOnly if is_owed && self.repeat_correction(&entry.conversation, &record)? => {
+                return self.resend(row);
             }
-            _ if entry.outgoing && self.is_revised(&entry.conversation, &record)? => {
-                let is_going = self.outbox_state(row)?.is_some() && !is_void;
-                if is_going { Ok(()) } else { Err(InputError::Superseded.into()) }
+            _ if !stands.is_void() && entry.resend.is_some() && self.outbox_state(row)?.is_some() => {
+                return Ok(());
             }
-            Some(Loss::GivenUp) => self.resend(row),
-            _ if self.has_expired(&entry)? && self.timers().of(row, entry.id)?.is_none() => {
-                match self.resend(row) {
-                    Err(Error::Incomplete) => Err(InputError::LostAndDeleted(row).into()),
-                    done => done,
-                }
-            }
-            _ if entry.resend.is_some() && self.outbox_state(row)?.is_some() => Ok(()),
-            _ => Err(InputError::NotLost(row).into()),
-        }
+            Stands::Whole => InputError::NotLost(row),
+            Stands::FileOnly if !is_owed => InputError::NotLost(row),
+            _ => InputError::Superseded,
+        };
+        Err(refusal.into())
     }
 
     /// Why a received message is shown without its sender's name.

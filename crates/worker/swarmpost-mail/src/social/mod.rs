@@ -69,9 +69,6 @@ impl Tx<'_> {
             None => packed,
         };
         let id = label.map(|label| self.id_for(conversation, label, &packed)).transpose()?;
-        if id.map(|id| self.is_own_revised(conversation, id)).transpose()? == Some(true) {
-            return Err(InputError::Superseded.into());
-        }
         self.post_under(conversation, &packed, id)
     }
 

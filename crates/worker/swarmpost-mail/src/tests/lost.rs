@@ -9,7 +9,7 @@ use super::*;
 
 impl Device {
     /// Hears that saved messages are of an epoch which the map lacks.
-    fn lose(&self, rows: &[Row]) {
+    pub(super) fn lose(&self, rows: &[Row]) {
         let (network, mailbox, mut stub) = (TestNetwork::new(4, 1, 5, 1), peer().mailbox(), Stub::default());
         stub.saved.epoch = EpochName([7; 4]);
         for &row in rows {

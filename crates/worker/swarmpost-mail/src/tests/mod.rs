@@ -10,6 +10,7 @@ mod held;
 mod histories;
 mod keeping;
 mod labels;
+mod late_news;
 mod layers;
 mod listing;
 mod lost;

@@ -24,6 +24,7 @@ impl Device {
                 for place in outgoing.ready_heads(&mailbox, 9999)? {
                     let parcel = outgoing.head_parcel(&mailbox, place)?.unwrap();
                     outgoing.mark_saved(&parcel)?;
+                    tx.date_sent(parcel.row, tx.wall(), false)?;
                     heads.push(parcel.item);
                 }
             }

@@ -209,7 +209,7 @@ impl Devices<'_> {
             Change::Labels(labels) => labels.into_iter().try_for_each(|(name, id)| {
                 Ok(tx.db.seen().add_label(name, tx.db.seen().labelled(name)?.unwrap_or(id))?)
             }),
-            Change::DeletedRevision(place, revision) => tx.add_revision(place, revision),
+            Change::DeletedRevision(place, revision) => revision.add_at(tx, place),
             Change::Meant(name, _) if tx.db.sent().get(&name)?.is_some() => Ok(()),
             Change::Meant(name, meaning) => {
                 Ok(tx.db.sent().put(&name, &Meaning { row: crate::Row(0), ..meaning })?)

@@ -7,9 +7,10 @@ use swarmpost_base::{PublicKey, WallTime};
 use swarmpost_envelope::{RUNS_MAX, Run, Tally};
 use swarmpost_store::Record;
 
+use crate::letters::delivery::Reach;
 use crate::letters::stored;
 use crate::table::{Kind, Table};
-use crate::{Result, Row, Tx};
+use crate::{Error, Result, Row, Tx};
 
 const HELD: Table<Held> = Table::new(Kind::HeldTallies);
 /// Read until a person has a row in [`HELD`].
@@ -77,7 +78,7 @@ impl Tx<'_> {
             self.held_from(&person.0)?.unwrap_or(Held { runs: Vec::new(), next_row: 0, told: None });
         if let Some((by, _)) = held.told
             && by.0 >= held.next_row
-            && self.db.outbox().get(by)?.is_none()
+            && self.carriers_reach(by)? == Reach::Saved
         {
             held.keep_last(TOLD_RUNS_MAX);
         }
@@ -88,17 +89,30 @@ impl Tx<'_> {
     /// What rides in a letter that is leaving anyway. Beside a file they cost nothing.
     pub(crate) fn runs_to_tell(&self, row: Row, record: &Record) -> Result<Vec<Tally>> {
         let held = if self.is_to_another(record) { self.held_from(record.mailbox.as_bytes())? } else { None };
-        let held = held.filter(|it| stored::parts(record) > 0 || it.told.is_some_and(|(by, _)| by == row));
-        Ok(held.into_iter().flat_map(|it| it.runs).map(|(run, _)| run).collect())
+        let Some(held) = held else { return Ok(Vec::new()) };
+        let carries = match held.told {
+            _ if stored::parts(record) > 0 => true,
+            Some((by, _)) => by == row || self.carriers_reach(by)? < Reach::OnItsWay,
+            None => false,
+        };
+        Ok(held.runs.into_iter().filter(|_| carries).map(|(run, _)| run).collect())
+    }
+
+    /// The letter that was chosen may have been cancelled, or deleted.
+    fn carriers_reach(&self, row: Row) -> Result<Reach> {
+        match self.outcome(row) {
+            Err(Error::Damaged(_) | Error::NoMessage) => Ok(Reach::Perhaps),
+            state => Ok(Reach::of(&state?)),
+        }
     }
 
     /// Has a new text to a person carry the runs, if they are news. A file may take hours to leave.
     pub(super) fn offer_carrier(&self, row: Row, person: &PublicKey) -> Result<()> {
-        match self.held_from(&person.0)? {
-            Some(held) if held.is_news(self.wall()) => {
-                HELD.put(self, &person.0, &Held { told: Some((row, self.wall())), ..held })
-            }
-            _ => Ok(()),
+        let Some(held) = self.held_from(&person.0)? else { return Ok(()) };
+        let reach = held.told.map_or(Ok(Reach::Never), |(by, _)| self.carriers_reach(by))?;
+        if held.is_news(self.wall()) || reach < Reach::OnItsWay {
+            HELD.put(self, &person.0, &Held { told: Some((row, self.wall())), ..held })?;
         }
+        Ok(())
     }
 }

@@ -4,27 +4,23 @@
 
 mod checking;
 mod confirmed;
+mod expiry;
 mod held;
-
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{MailboxId, MessageId, PublicKey};
 use swarmpost_envelope::{Address, Kind, Message, Opened, Run, Stamp, Tally};
-use swarmpost_store::{Body, Mailbox, Record, Setting, To};
+use swarmpost_store::{Body, Mailbox, Record, To};
 use swarmpost_wire::mail::Page;
 
 use super::witness::Witness;
+use crate::letters::delivery::Reach;
 use crate::letters::hooks::{Feature, FeatureState};
 use crate::letters::stored;
 use crate::letters::take::{Letter, Via};
 use crate::social::{InputError, Line};
 use crate::table;
 use crate::{Entry, MessageRef, Result, Row, State, Tx};
-
-/// How many seconds mail waits, as the last page with any mail has shown.
-const RETENTION: Setting<u64> = Setting::new("retention seen");
-const RETENTION_DEFAULT: Duration = Duration::from_hours(14 * 24);
 
 /// What is known of a message beyond its being saved.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,7 +35,9 @@ pub enum Receipt {
 }
 
 impl Tx<'_> {
-    /// Says "Got it" to an urgent message, and counts that as read. Returns the receipt's row. Saying it twice sends it once.
+    /// Says "Got it" to an urgent message, and counts that as read. Returns the receipt's row.
+    ///
+    /// Saying it again sends it again, unless it is still in the outbox, since the first may not have arrived.
     pub fn acknowledge(&self, row: Row) -> Result<Row> {
         let entry = self.entry(row)?;
         if !self.is_direct_mail(&entry) || !entry.message.urgent || self.is_hidden(row)? {
@@ -52,7 +50,12 @@ impl Tx<'_> {
             urgent: true,
             ..Message::default()
         };
-        self.acknowledgment(&entry)?.map_or_else(|| self.post(&entry.conversation, receipt, None), Ok)
+        for earlier in self.receipts_for(&entry)? {
+            if self.outbox_state(earlier.row)?.is_some() {
+                return Ok(earlier.row);
+            }
+        }
+        self.post(&entry.conversation, receipt, None)
     }
 
     /// Adds what receipts say of a line.
@@ -62,44 +65,43 @@ impl Tx<'_> {
             return Ok(());
         }
         let (person, letter) = (&Address(entry.conversation), Run::of(entry.stamp));
-        if self.acknowledgment(entry)?.is_some() {
+        if self.is_acknowledged(entry)? {
             line.receipt = Some(Receipt::Acknowledged);
         } else if !entry.outgoing {
             line.may_acknowledge = line.urgent && !line.request;
         } else if entry.state == State::Saved && self.has_confirmed(person, |run| run.covers(letter))? {
             // One that is not saved may only share its number with a letter from a copy of this home.
             line.receipt = Some(Receipt::Delivered);
-        } else if !line.superseded
+        } else if (!line.superseded || line.file.is_some())
             && self.has_expired(entry)?
-            && (line.urgent || self.has_confirmed(person, |run| run.is_after(letter))?)
+            && (entry.message.urgent || self.has_confirmed(person, |run| run.is_after(letter))?)
         {
             line.receipt = Some(Receipt::Expired);
             line.may_resend = line.disappears_after.is_none()
+                && (!line.superseded || line.revised_by.is_some())
                 && self.can_be_sent(entry.row, &self.listed(entry.row)?.record)?;
         }
         Ok(())
     }
 
-    /// Whether a message to a person has waited in its swarm for as long as mail does.
-    pub(crate) fn has_expired(&self, entry: &Entry) -> Result<bool> {
-        let is_waiting = entry.outgoing && entry.state == State::Saved && entry.resend.is_none();
-        let Some(saved_at) = entry.saved_at.filter(|_| is_waiting) else { return Ok(false) };
-        Ok(self.wall() - saved_at > self.setting(RETENTION)?.map_or(RETENTION_DEFAULT, Duration::from_secs))
-    }
-
-    /// The row of its reader's "Got it".
-    fn acknowledgment(&self, entry: &Entry) -> Result<Option<Row>> {
-        for other in if entry.message.urgent { self.letters_about(entry.row)? } else { Vec::new() } {
+    /// Whether its reader has said "Got it", by a letter that is not known to have stopped on its way.
+    fn is_acknowledged(&self, entry: &Entry) -> Result<bool> {
+        for other in self.receipts_for(entry)? {
             let counts = match other.outgoing {
-                _ if other.message.kind != Kind::Receipt || other.outgoing == entry.outgoing => false,
-                true => !matches!(other.latest_state(), State::Cancelled | State::Failed),
+                true => self.reach_of(other.row)? >= Reach::OnItsWay,
                 false => self.doubt_to_show(&other)?.is_none(),
             };
             if counts {
-                return Ok(Some(other.row));
+                return Ok(true);
             }
         }
-        Ok(None)
+        Ok(false)
+    }
+
+    fn receipts_for(&self, entry: &Entry) -> Result<Vec<Entry>> {
+        let mut all = if entry.message.urgent { self.letters_about(entry.row)? } else { Vec::new() };
+        all.retain(|it| it.message.kind == Kind::Receipt && it.outgoing != entry.outgoing);
+        Ok(all)
     }
 
     fn is_direct_mail(&self, entry: &Entry) -> bool {
@@ -126,6 +128,11 @@ fn has_mark(record: &Record) -> bool {
     stored::rules(record).is_shown && !matches!(record.body, Body::Group(_))
 }
 
+/// Its file may have been given up before it had come.
+fn is_without_file(record: &Record) -> bool {
+    matches!(record.body, Body::FileDeleted { .. })
+}
+
 fn tally_at(stamp: Stamp, record: &Record) -> Tally {
     if has_mark(record) { Tally::of(stamp, record.id) } else { Run::of(stamp).into() }
 }
@@ -148,7 +155,11 @@ impl Feature for Hooks {
         for tally in via.head().map_or(&[][..], |head| head.receipts) {
             tx.check_receipt(&record.from, *tally, Witness::of(record))?;
         }
-        if stored::parts(record) == 0 { tx.note_held(&record.from, tally_of(record)) } else { Ok(()) }
+        if stored::parts(record) == 0 && !is_without_file(record) {
+            tx.note_held(&record.from, tally_of(record))
+        } else {
+            Ok(())
+        }
     }
 
     fn written(&self, tx: &Tx, row: Row, person: &PublicKey, record: &Record) -> Result<()> {
@@ -171,6 +182,7 @@ impl Feature for Hooks {
             Some(row)
                 if let record = tx.listed(row)?.record
                     && tx.is_from_another(&record)
+                    && !is_without_file(&record)
                     && !tx.lacks_parts(row, &record)? =>
             {
                 tx.note_held(&record.from, tally_at(opened.stamp, &record))
@@ -182,8 +194,7 @@ impl Feature for Hooks {
     fn saved(&self, tx: &Tx, row: Row) -> Result<()> {
         let Some(record) = tx.intact(row)?.filter(|it| tx.is_to_another(it)) else { return Ok(()) };
         // It may have been given another number since it was written.
-        tx.note_own_letter(&record)?;
-        Ok(tx.db.messages().put(row, &Record { saved_at: Some(tx.wall()), ..record })?)
+        tx.note_own_letter(&record)
     }
 
     fn emptied(&self, tx: &Tx, conversation: &PublicKey) -> Result<()> {
@@ -207,10 +218,6 @@ impl Feature for Hooks {
     }
 
     fn page_came(&self, tx: &Tx, _: &Mailbox, page: &Page) -> Result<()> {
-        let seconds = u64::from(page.age_seconds) + u64::from(page.expires_in_seconds);
-        // Each of the two is rounded.
-        let is_news = page.expires_in_seconds > 0
-            && tx.setting(RETENTION)?.is_none_or(|known| known.abs_diff(seconds) > 1);
-        if is_news { tx.set_setting(RETENTION, &seconds) } else { Ok(()) }
+        tx.note_times_in(page)
     }
 }

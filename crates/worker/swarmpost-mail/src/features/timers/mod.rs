@@ -141,6 +141,7 @@ impl Tx<'_> {
             _ if entry.from == self.identity().address() => !entry.outgoing,
             // With that loss, its swarm has yet to be asked.
             State::Lost => entry.loss != Some(Loss::Elsewhere) || self.has_synced()?,
+            State::Held { .. } if self.is_withdrawn(row)? => true,
             State::Held { .. } if entry.text_bytes > 0 => self.text_apart(row, entry.id)?.is_some(),
             // Of a bare file, nothing has been read yet.
             State::Held { .. } => !entry.message.text.is_empty() || entry.preview.is_some(),

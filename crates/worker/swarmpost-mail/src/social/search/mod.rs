@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use swarmpost_store::{Body, Grams, Listed, Phase, Segment};
 
 use self::{excerpt::excerpt, folding::fold};
+use crate::features::revisions::Stands;
 use crate::social::{InputError, Line};
 use crate::{Error, Result, Row, Tx};
 
@@ -52,7 +53,7 @@ pub struct Hits {
 
 impl Tx<'_> {
     /// At most `limit` messages `before` a row whose text or file's name has all of `words`, even inside longer ones.
-    /// It leaves out what blocked people wrote, and what has been corrected or withdrawn. It may stop early: see [`Hits::next`].
+    /// It leaves out what blocked people wrote, and words that have been corrected or withdrawn. It may stop early: see [`Hits::next`].
     pub fn search(&self, words: &str, before: Option<Row>, limit: u32) -> Result<Hits> {
         let words = parse(words)?;
         let (index, grams) = (self.db.search_index(), Grams::of(&words));
@@ -81,7 +82,9 @@ impl Tx<'_> {
                 let listed = self.listed(row)?;
                 let text = self.folded_text(&listed)?;
                 bytes += OPENING_BYTES + text.len();
-                if words.iter().all(|word| text.contains(word.as_str())) && !self.is_left_out(&listed)? {
+                if words.iter().all(|word| text.contains(word.as_str()))
+                    && !self.is_left_out(&listed, &words)?
+                {
                     let (line, conversation) =
                         (self.line(self.entry(row)?)?, HEXLOWER.encode(&listed.conversation.0));
                     found.hits.push(Hit { excerpt: excerpt(&line.text, &words), conversation, line });
@@ -134,10 +137,25 @@ impl Tx<'_> {
         }
     }
 
-    /// A note to oneself is found by its sent half.
-    fn is_left_out(&self, Listed { row, conversation, record, .. }: &Listed) -> Result<bool> {
+    /// A note to oneself is found by its sent half, and a corrected file by its name alone.
+    fn is_left_out(
+        &self,
+        Listed { row, conversation, record, .. }: &Listed,
+        words: &[String],
+    ) -> Result<bool> {
+        let is_gone = match (self.what_stands(conversation, record)?, &record.body) {
+            (Stands::Whole, _) => false,
+            (
+                Stands::FileOnly,
+                Body::Chat { file_name: Some(name), .. } | Body::FileDeleted { file_name: Some(name), .. },
+            ) => {
+                let name = fold(name);
+                !words.iter().all(|word| name.contains(word.as_str()))
+            }
+            _ => true,
+        };
         Ok(self.is_hidden(*row)?
-            || self.is_revised(conversation, record)?
+            || is_gone
             || record.to.is_none() && (self.is_blocked(&record.from)? || self.other_half(*row)?.is_some()))
     }
 }

@@ -12,7 +12,7 @@ mod requeue;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use swarmpost_base::{Extras, MailboxId, MessageId, ShardId};
+use swarmpost_base::{Extras, MailboxId, MessageId, ShardId, WallTime};
 use swarmpost_map::{EpochName, Epochs, Fate, Map};
 use swarmpost_store::{Setting, StubId};
 use swarmpost_wire::custody::{LOST, Stub, requiring};
@@ -90,6 +90,9 @@ impl Custody<'_> {
                 saved.parts_bytes = manifest.map_or(0, |manifest| manifest.sealed_bytes());
             }
             stubs.put(head.row, shard, &saved)?;
+            let date = stub.saved.time;
+            let at = if date.is_known() { WallTime(u64::from(date.0) * 1000) } else { self.tx.wall() };
+            self.tx.date_sent(head.row, at, head.is_again())?;
         } else {
             saved.notice = Some(head.item.body.clone());
             stubs.put_notice(StubId::at(head.place), shard, &saved)?;

@@ -1,0 +1,74 @@
+//! After a loss or an expiry, a device sends again what stands now, and not what it once sent.
+
+use swarmpost_base::PublicKey;
+use swarmpost_envelope::Packed;
+use swarmpost_store::Record;
+
+use super::subject::{RIVALS_MAX, Revision, Subject};
+use super::{Stands, Version, has_file};
+use crate::letters::delivery::Reach;
+use crate::{Error, Result, Tx};
+
+impl Subject {
+    /// Queues one of the worker's revisions again, under its own ID. Returns whether that could be done.
+    fn send_again(&self, tx: &Tx, revision: Revision) -> Result<bool> {
+        let Some(row) = self.row(tx, revision.letter.id)? else { return Ok(false) };
+        let repeat = || {
+            let message = tx.content(row)?;
+            self.post(tx, &Packed::new(&message)?, message, Some(revision.letter.id))
+        };
+        match tx.unless_rejected(repeat) {
+            // One damaged version must not hold up the other lost mail.
+            Err(Error::Damaged(_)) => Ok(false),
+            queued => Ok(queued?.is_some()),
+        }
+    }
+}
+
+impl Tx<'_> {
+    /// Readies a lost letter of the worker's to go again, and returns whether it may. Only a file outlives its words,
+    /// and it must not come back without their correction.
+    pub(crate) fn prepare_revised(&self, conversation: &PublicKey, record: &Record) -> Result<bool> {
+        let version = Version::of(*conversation, record);
+        let Some(last) = version.successor(self, Reach::OnItsWay)? else {
+            return Ok(version.successor(self, Reach::Perhaps)?.is_none_or(|it| !it.is_withdrawal));
+        };
+        let here = version.subject.row(self, last.letter.id)?.map_or(Ok(None), |row| self.intact(row))?;
+        // A copy of another device's letter is in that device's custody, which may never connect again.
+        let follows =
+            here.map(|it| it.device) == Some(self.device()?) || version.subject.send_again(self, last)?;
+        Ok(follows && Stands::under(Some(last), has_file(record)) == Stands::FileOnly)
+    }
+
+    /// Queues the correction that stands in a letter's place again. Returns whether there is one to queue.
+    pub(crate) fn repeat_correction(&self, conversation: &PublicKey, record: &Record) -> Result<bool> {
+        let version = Version::of(*conversation, record);
+        let last = version.successor(self, Reach::OnItsWay)?.filter(|last| !last.is_withdrawal);
+        last.map_or(Ok(false), |last| version.subject.send_again(self, last))
+    }
+
+    /// Hears of a revision that another of the worker's devices has saved.
+    ///
+    /// This one may have sent the old words again since, after a loss that took the revision too.
+    pub(super) fn follow_others_revision(&self, news: &Version) -> Result<()> {
+        let (subject, mut is_owed) = (&news.subject, false);
+        let all = subject.all(self, None)?;
+        let Some(last) = subject.standing(self, &all, Reach::Saved)?.filter(|it| it.letter.id == news.id)
+        else {
+            return Ok(());
+        };
+        for row in subject.rows(self, &all[all.len().saturating_sub(RIVALS_MAX)..])? {
+            let Some(old) = self.intact(row)?.filter(|it| it.to.is_some() && it.id != news.id) else {
+                continue;
+            };
+            let is_lost = self.db.outbox().get(row)?.is_some_and(|queued| queued.place < 0);
+            let went_later =
+                news.saved_at.is_some() && old.saved_at > news.saved_at && self.stub_of(row)?.is_some();
+            is_owed |= is_lost || went_later;
+            if last.is_withdrawal || is_lost && !has_file(&old) {
+                self.call_back(row)?;
+            }
+        }
+        if is_owed { subject.send_again(self, last).map(drop) } else { Ok(()) }
+    }
+}

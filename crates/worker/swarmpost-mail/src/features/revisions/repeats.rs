@@ -1,0 +1,131 @@
+//! A correction or withdrawal that only says again what stands. It has no line, and no program is handed it.
+
+use swarmpost_base::{MessageId, PublicKey};
+use swarmpost_store::{Body, Record};
+
+use super::Version;
+use super::subject::Revision;
+use crate::features::witness::Witness;
+use crate::letters::delivery::Reach;
+use crate::letters::take::short_hash;
+use crate::{MessageRef, Result, Row, Tx};
+
+/// Why a letter changes nothing.
+enum Needless {
+    /// It is withdrawn already, or a later correction has come first.
+    Overtaken,
+    /// The letter with this ID has its words.
+    SameAs(MessageId),
+}
+
+fn text_of(record: &Record) -> Option<&str> {
+    if let Body::Chat { text, .. } = &record.body { Some(text) } else { None }
+}
+
+impl Version {
+    fn why_needless(&self, tx: &Tx, record: &Record) -> Result<Option<Needless>> {
+        let Some(own) = self.revision.filter(|it| it.is_withdrawal || self.repeats.is_some()) else {
+            return Ok(None);
+        };
+        let subject = &self.subject;
+        let is_certain =
+            |it: Revision| Ok::<_, crate::Error>(it.letter.doubt(tx, &subject.first.author)?.is_none());
+        if !is_certain(own)? || subject.reach(tx, self.id)? < Reach::Saved {
+            return Ok(None);
+        }
+        let mut others = subject.all(tx, self.saved_at)?;
+        others.retain(|it| {
+            it.letter.id != self.id && it.letter != Witness::NOBODY && (!own.is_withdrawal || *it < own)
+        });
+        let shown = match subject.standing(tx, &others, Reach::Saved)? {
+            Some(last) if !is_certain(last)? => return Ok(None),
+            Some(last) if last.is_withdrawal => return Ok(Some(Needless::Overtaken)),
+            _ if own.is_withdrawal => return Ok(None),
+            Some(last) if last.version > own.version && self.successor(tx, Reach::Saved)?.is_some() => {
+                return Ok(Some(Needless::Overtaken));
+            }
+            last => last.map_or(subject.first.id, |last| last.letter.id),
+        };
+        let Some(row) = subject.row(tx, shown)? else {
+            // Words that have been read and deleted do not come back. Their author deletes each repeat as they like.
+            let was_read = record.to.is_none()
+                && (self.repeats == Some(shown)
+                    && tx.has_had(
+                        &subject.conversation,
+                        record,
+                        MessageRef { id: shown, ..subject.first },
+                    )?
+                    || tx.db.seen().contains(&self.name_as(shown))?);
+            return Ok(was_read.then_some(Needless::SameAs(shown)));
+        };
+        let Some(shown) = tx.intact(row)? else { return Ok(None) };
+        let is_same = text_of(&shown) == text_of(record)
+            && shown.is_urgent() >= record.is_urgent()
+            && tx.reach_of(row)? == Reach::Saved
+            && (shown.to.is_some() || !tx.staff().doubts(&shown)?);
+        Ok(is_same.then_some(Needless::SameAs(shown.id)))
+    }
+
+    /// What `seen` knows by, that the letter `shown` had the words which this one repeats.
+    fn name_as(&self, shown: MessageId) -> [u8; 16] {
+        short_hash(
+            &self.subject.conversation.0,
+            &swarmpost_base::codec::encode(&("repeat", self.repeats, shown)),
+        )
+    }
+
+    /// Lists a letter among its message's versions. Returns whether it is needless, and has instead only given its
+    /// version to the letter that has its words.
+    pub(super) fn note(&self, tx: &Tx, record: &Record) -> Result<bool> {
+        let Some(own) = self.revision else { return Ok(false) };
+        let Some(why) = self.why_needless(tx, record)? else {
+            if self.repeats.is_some() {
+                tx.db.seen().add(&self.name_as(self.id), None)?;
+            }
+            return self.subject.add(tx, own).map(|()| false);
+        };
+        self.subject.edit(tx, |all| {
+            all.retain(|it| it.letter.id != self.id);
+            let Needless::SameAs(id) = why else { return };
+            Revision { letter: Witness { id, saved_at: record.saved_at.or(own.letter.saved_at) }, ..own }
+                .insert_into(all);
+            // Its first version and its last are enough.
+            let places = Vec::from_iter((0..all.len()).filter(|place| all[*place].letter.id == id));
+            if let [_, between, _, ..] = places[..] {
+                all.remove(between);
+            }
+        })?;
+        Ok(true)
+    }
+}
+
+impl Tx<'_> {
+    /// Whether a letter says only what its conversation shows already.
+    pub(crate) fn is_needless_revision(&self, conversation: &PublicKey, record: &Record) -> Result<bool> {
+        Ok(Version::of(*conversation, record).why_needless(self, record)?.is_some())
+    }
+
+    /// Hears that a letter of this device's has been saved. A needless one loses its line. The last such is kept, for
+    /// the worker's other devices and in case it is lost.
+    pub(super) fn hide_if_needless(&self, row: Row, conversation: &PublicKey, record: &Record) -> Result<()> {
+        let version = Version::of(*conversation, record);
+        if version.note(self, record)? && !self.is_hidden(row)? {
+            self.delete_hidden_revisions(&version)?;
+            self.db.relations().add(row, conversation, true, record.purpose.about)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn delete_hidden_revisions(&self, Version { subject, .. }: &Version) -> Result<()> {
+        for row in self
+            .db
+            .relations()
+            .hidden_about(&subject.conversation, (subject.first.author.0, subject.first.id))?
+        {
+            if self.intact(row)?.is_some_and(|it| Version::of(subject.conversation, &it).revision.is_some()) {
+                self.delete_unless_unsent(row)?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,207 @@
+//! A message with all its versions, and which of them stands.
+//!
+//! Two devices may give one message different IDs: they pack it differently, one repeats it under its printed ID, or
+//! each writes its own words under one label. Its reader keeps only one. So its revisions are listed under its ID, and
+//! also under the name that people and programs know it by.
+
+use std::time::Duration;
+
+use data_encoding::HEXLOWER;
+use serde::{Deserialize, Serialize};
+use swarmpost_base::{MessageId, PublicKey, WallTime, codec};
+
+use super::Version;
+use crate::features::witness::Witness;
+use crate::letters::delivery::Reach;
+use crate::letters::repeats::spelt_id;
+use crate::social::Doubt;
+use crate::table::{self, Place, Table};
+use crate::{MessageRef, Result, Row, Tx};
+
+/// For each message that has any, in rising order. They outlast their letters, or deleting one would revive the old words.
+pub(super) const REVISIONS: Table<Vec<Revision>> = Table::new(table::Kind::Revisions);
+/// Each version knows of those before it, but for the few that other devices wrote meanwhile.
+pub(super) const RIVALS_MAX: usize = 8;
+/// A version that is later than its saving by more than this has come from a fast clock.
+const CLOCK_ERROR_MAX: Duration = Duration::from_secs(60);
+
+/// Of two, the greater stands, unless its clock was fast. So a withdrawal is final.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Revision {
+    pub(super) is_withdrawal: bool,
+    pub(super) version: u64,
+    /// The letter that has its words. After a repeat, that may be the first message.
+    pub(super) letter: Witness,
+}
+
+impl Revision {
+    fn claimed_time(self) -> WallTime {
+        WallTime(self.version.saturating_mul(1000))
+    }
+
+    fn is(self, other: Self) -> bool {
+        (self.version, self.letter.id) == (other.version, other.letter.id)
+    }
+
+    /// Adds it to the list at a place, unless it is there.
+    pub(crate) fn add_at(self, tx: &Tx, place: Place) -> Result<()> {
+        let mut all = REVISIONS.get_at(tx, place)?.unwrap_or_default();
+        if self.insert_into(&mut all) { REVISIONS.put_at(tx, place, &all) } else { Ok(()) }
+    }
+
+    pub(super) fn insert_into(self, all: &mut Vec<Self>) -> bool {
+        let is_new = !all.iter().any(|known| known.is(self));
+        if is_new {
+            all.insert(all.partition_point(|known| *known < self), self);
+        }
+        is_new
+    }
+}
+
+#[derive(Clone)]
+pub(super) struct Subject {
+    pub conversation: PublicKey,
+    pub first: MessageRef,
+    pub label: Option<String>,
+}
+
+impl Subject {
+    /// See [`crate::social::Line::id`].
+    pub fn name(&self) -> String {
+        self.label.clone().unwrap_or_else(|| HEXLOWER.encode(&self.first.id.0))
+    }
+
+    /// The last bytes of a labelled ID stand only for its packing.
+    fn place_of_id(&self, tx: &Tx, id: MessageId) -> Place {
+        Place::of(
+            tx,
+            &codec::encode(&(self.conversation, self.first.author, &id.0[..MessageId::CONTENT_BYTES])),
+        )
+    }
+
+    fn place_of_name(&self, tx: &Tx) -> Place {
+        Place::of(tx, &codec::encode(&(self.conversation, self.first.author, "", self.name())))
+    }
+
+    /// Where its revisions are written.
+    fn places(&self, tx: &Tx) -> impl Iterator<Item = Place> {
+        let by_name = self.label.is_some().then(|| self.place_of_name(tx));
+        [self.place_of_id(tx, self.first.id)].into_iter().chain(by_name)
+    }
+
+    pub fn add(&self, tx: &Tx, revision: Revision) -> Result<()> {
+        self.places(tx).try_for_each(|place| revision.add_at(tx, place))
+    }
+
+    pub fn edit(&self, tx: &Tx, edit: impl Fn(&mut Vec<Revision>)) -> Result<()> {
+        self.places(tx).try_for_each(|place| {
+            let mut all = REVISIONS.get_at(tx, place)?.unwrap_or_default();
+            edit(&mut all);
+            REVISIONS.put_at(tx, place, &all)
+        })
+    }
+
+    /// The revisions that bear on a version which was `saved_at` some time, in rising order.
+    ///
+    /// A swarm forgets a label, and a device that never knew it may then use it anew. So what shares only the label
+    /// does not bear on anything that was saved after it.
+    pub fn all(&self, tx: &Tx, saved_at: Option<WallTime>) -> Result<Vec<Revision>> {
+        let list = |place| REVISIONS.get_at(tx, place).map(Option::unwrap_or_default);
+        let mut all = list(self.place_of_id(tx, self.first.id))?;
+        if let Some(printed) = self.label.as_deref().and_then(spelt_id) {
+            list(self.place_of_id(tx, printed))?.into_iter().for_each(|it| _ = it.insert_into(&mut all));
+        }
+        let since = saved_at.filter(|_| self.label.is_some());
+        let mut by_name = list(self.place_of_name(tx))?;
+        by_name.retain(|it| all.binary_search(it).is_err());
+        for revision in by_name {
+            if since.is_none() || self.date_of(tx, revision)?.is_none_or(|date| Some(date) >= since) {
+                all.push(revision);
+            }
+        }
+        all.sort();
+        Ok(all)
+    }
+
+    /// The row of one of its versions.
+    pub fn row(&self, tx: &Tx, id: MessageId) -> Result<Option<Row>> {
+        let row = tx.row_of(&self.conversation, MessageRef { id, ..self.first })?;
+        if row.is_none() && id == self.first.id { Ok(self.copies(tx)?.pop()) } else { Ok(row) }
+    }
+
+    /// The rows of its first version, under each ID that it has had.
+    pub fn copies(&self, tx: &Tx) -> Result<Vec<Row>> {
+        let (name, mut rows) = (self.name(), Vec::new());
+        let printed = spelt_id(&name).map(|id| id..=id);
+        let is_own = self.first.author == tx.identity().address();
+        let own = is_own.then(|| tx.identity().message_id(&self.conversation, &name).under_same_label());
+        let labelled = self.label.is_some().then(|| self.first.id.under_same_label());
+        for ids in [printed, own, labelled].into_iter().flatten() {
+            for row in tx.db.messages().among(&self.conversation, ids)? {
+                let Some(record) = tx.intact(row)? else { continue };
+                let Version { subject, revision, .. } = Version::of(self.conversation, &record);
+                let is_it = subject.first.author == self.first.author
+                    && (subject.name() == name || subject.first.id == self.first.id);
+                rows.extend((is_it && revision.is_none() && !rows.contains(&row)).then_some(row));
+            }
+        }
+        Ok(rows)
+    }
+
+    /// How far one of its versions has come. Whatever another device or person wrote has been saved.
+    pub fn reach(&self, tx: &Tx, id: MessageId) -> Result<Reach> {
+        if self.first.author == tx.identity().address() {
+            tx.reach_of_id(&self.conversation, id)
+        } else {
+            Ok(Reach::Saved)
+        }
+    }
+
+    /// The one of `all` that stands, among those that have come at `least` so far.
+    pub fn standing(&self, tx: &Tx, all: &[Revision], least: Reach) -> Result<Option<Revision>> {
+        let counted = |it: &Revision| self.counts(tx, *it, least).map(|counts| counts.then_some(*it));
+        let mut counted = all.iter().rev().map(counted).filter_map(Result::transpose);
+        let Some(mut best) = counted.next().transpose()? else { return Ok(None) };
+        let date = if best.is_withdrawal { None } else { self.date_of(tx, best)? };
+        let Some(mut date) = date.filter(|date| best.claimed_time() > *date + CLOCK_ERROR_MAX) else {
+            return Ok(Some(best));
+        };
+        // It gives way to one that was both written and saved after its saving.
+        for rival in counted.take(RIVALS_MAX) {
+            let rival = rival?;
+            if let Some(saved) = self.date_of(tx, rival)?
+                && saved.min(rival.claimed_time()) > date + CLOCK_ERROR_MAX
+            {
+                (best, date) = (rival, saved);
+            }
+        }
+        Ok(Some(best))
+    }
+
+    /// One whose author is still being checked counts, since old words must not pass for current.
+    pub fn counts(&self, tx: &Tx, revision: Revision, least: Reach) -> Result<bool> {
+        if revision.letter != Witness::NOBODY {
+            return Ok(!self.is_thiefs(tx, revision)? && self.reach(tx, revision.letter.id)? >= least);
+        }
+        // Another device may have sent the same message, and its reader knows of no withdrawal.
+        Ok(self.saved_copy(tx)?.is_none())
+    }
+
+    pub fn saved_copy(&self, tx: &Tx) -> Result<Option<Row>> {
+        let saved = |row| tx.reach_of(row).map(|reach| (reach == Reach::Saved).then_some(row));
+        self.copies(tx)?.into_iter().map(saved).find_map(Result::transpose).transpose()
+    }
+
+    pub fn is_thiefs(&self, tx: &Tx, revision: Revision) -> Result<bool> {
+        Ok(matches!(revision.letter.doubt(tx, &self.first.author)?, Some(Doubt::Revoked | Doubt::SignedOut)))
+    }
+
+    /// When a swarm saved a revision, if that is known.
+    fn date_of(&self, tx: &Tx, revision: Revision) -> Result<Option<WallTime>> {
+        if !revision.letter.is_own() {
+            return Ok(revision.letter.saved_at);
+        }
+        let row = tx.find(&self.conversation, revision.letter.id, true)?;
+        Ok(row.map_or(Ok(None), |row| tx.intact(row))?.and_then(|record| record.saved_at))
+    }
+}
