@@ -8,6 +8,7 @@
 - [Links, and the node's loop](links.md)
 - [Push-back at relays](push-back.md)
 - [Overload that is announced](overload.md)
+- [Full links between nodes](full-links.md)
 - [Guards on several cores](guard-lanes.md)
 - [Appointments at a crowded read guard](appointments.md)
 - [A follower on TCP or in a browser passes a crowd](returning-by-tcp.md)

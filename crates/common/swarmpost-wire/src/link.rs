@@ -471,6 +471,8 @@ pub enum Down {
         /// How long the worker need not retry. Any spare leaves by then.
         spare_after_ms: u16,
     },
+    /// The stream's replies stand in line at the middle, so pauses between them are to be expected.
+    Delayed,
 }
 
 impl Down {

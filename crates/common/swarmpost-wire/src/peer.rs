@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-/// How long a member keeps a read waiting after [`Back::Queued`], before it refuses it.
+/// How long a reader waits after [`Back::Queued`]. A member then refuses the read.
 pub const QUEUE_WAIT_MAX: Duration = Duration::from_secs(20);
 /// A [stamped](FrameOf::is_stamped) frame counts as written this long after the last [`FrameOf::Stamp`], at the latest.
 pub const STAMP_GAP: Duration = Duration::from_millis(250);
@@ -174,6 +174,7 @@ pub enum BackOf<P> {
     /// The sender could not open the onion, has seen it before, or has dropped the circuit.
     Reset,
     /// From a member: the onion is waiting its turn. The middle seals that for the worker.
+    /// From a middle: the circuit's next frame waits for room on this link. The guard passes that on.
     Queued,
     /// From a member: it has dropped the onion unopened, for want of room or time.
     Busy,

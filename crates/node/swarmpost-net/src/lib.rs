@@ -24,7 +24,7 @@ mod workers;
 pub use call::{ANSWER_BYTES_MAX, Calls, OTHERS_REQUEST_BYTES_MAX, REQUEST_BYTES_MAX, call, call_at};
 pub use listener::{Listener, Services};
 pub use nap::napping_runtime;
-pub use peer::PeerLinks;
+pub use peer::{Aside, PeerLinks};
 pub use rtc::{ChannelStep, rehearse_channel};
 pub use swarmpost_link::WebIdentity;
 pub use workers::{WorkerLinks, read_as_guard};

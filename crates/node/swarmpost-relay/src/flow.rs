@@ -39,12 +39,13 @@ impl Flow {
             && self.queued_bytes <= self.window_bytes + REPLY_FRAME_BYTES_MAX as u32
     }
 
-    pub fn drain(&mut self, cx: &mut Context<'_>, bytes: u32) {
+    /// A larger window is of no use if the way from the middle `is_congested`.
+    pub fn drain(&mut self, cx: &mut Context<'_>, bytes: u32, is_congested: bool) {
         self.queued_bytes -= bytes;
         self.owed_bytes += bytes;
         self.drained_bytes = self.drained_bytes.saturating_add(bytes);
         // A link that has emptied its queue after taking a whole window is waiting for the member, so the window doubles.
-        if self.queued_bytes == 0 && self.drained_bytes >= self.window_bytes {
+        if self.queued_bytes == 0 && self.drained_bytes >= self.window_bytes && !is_congested {
             let growth = self.window_bytes.min(WINDOW_BYTES_MAX - self.window_bytes);
             self.window_bytes += growth;
             self.owed_bytes += growth;

@@ -15,6 +15,7 @@ use swarmpost_wire::link::{Breakage, Down, LinkId, Onion, OnionName, StreamId};
 use swarmpost_wire::peer::{Back, Forward, Reach};
 
 use crate::circuits::{Leg, forward, legs_with};
+use crate::congestion::Congestion;
 use crate::habit::Habit;
 use crate::lines::{Lines, Rank};
 use crate::running_time::RunningTime;
@@ -43,6 +44,8 @@ pub struct Guard {
     timers: BTreeSet<(Moment, StreamKey)>,
     branches: Branches,
     lines: Lines,
+    /// The middles whose replies stand in line, or lately did.
+    congested: BTreeMap<NodeId, Congestion>,
     pub throttle: Throttle,
     /// The clock of the next two.
     pub running: RunningTime,
@@ -144,14 +147,22 @@ impl Guard {
 
     pub fn on_back(&mut self, cx: &mut Context<'_>, peers: &mut Peers, leg: Leg, frame: Back) {
         let trunk = (leg.0, leg.1.trunk());
+        if let (Back::Reply { .. }, Some(congestion)) = (&frame, self.congested.get_mut(&leg.0)) {
+            congestion.note_frame(cx.now.moment, leg.1);
+        }
         match frame {
+            Back::Queued if cx.network.roster.duty(cx.me) == Some(Duty::Read) => {
+                self.on_delay(cx, peers, leg)
+            }
             Back::Branch if cx.network.roster.duty(leg.0) == Some(Duty::Middle) => {
                 let key = self.note_answer(cx, peers, trunk).map(|(key, _)| key);
                 self.open_branch(cx, key, (leg.0, leg.1.branch()));
             }
             Back::Reply { sealed, last } if leg == trunk => self.on_reply(cx, peers, leg, sealed, last),
             Back::Reply { sealed, last } => self.hold(cx, leg, sealed, last),
-            Back::Reset | Back::Queued | Back::Busy | Back::Branch => self.leg_failed(cx, peers, leg),
+            // No middle gets to hold up a write.
+            Back::Queued => {}
+            Back::Reset | Back::Busy | Back::Branch => self.leg_failed(cx, peers, leg),
         }
     }
 
@@ -171,6 +182,18 @@ impl Guard {
             self.release(cx, key, asked);
         }
         Some((key, route))
+    }
+
+    /// The middle has replies for this leg, which wait for its link to this guard. It is heard once for each frame, so that
+    /// it cannot hold a read up for ever.
+    fn on_delay(&mut self, cx: &mut Context<'_>, peers: &mut Peers, leg: Leg) {
+        let is_open = self.legs.contains_key(&leg) || self.branches.legs.contains_key(&leg);
+        if is_open && self.congested.entry(leg.0).or_default().note_waiting(leg.1) {
+            match self.note_answer(cx, peers, leg) {
+                Some((key, _)) => down(cx, key, Down::Delayed),
+                None => self.delay_branch(cx, leg),
+            }
+        }
     }
 
     fn on_reply(&mut self, cx: &mut Context<'_>, peers: &mut Peers, leg: Leg, sealed: Bytes, last: bool) {
@@ -195,7 +218,7 @@ impl Guard {
         self.queued_bytes -= u64::from(bytes);
         match stream {
             Stream::Asking(_) => {}
-            Stream::Flowing(flow) => flow.drain(cx, bytes),
+            Stream::Flowing(flow) => flow.drain(cx, bytes, self.congested.contains_key(&flow.leg.0)),
             Stream::Claiming(_, left) => *left -= bytes,
             Stream::Ending(left) => {
                 *left -= bytes;

@@ -106,7 +106,8 @@ impl Lines {
             .collect()
     }
 
-    pub fn first(&self, gate: Gate) -> Option<StreamKey> {
-        Some(self.by_gate.get(&gate)?.values().next()?.onions.values().next()?.0)
+    pub fn first(&self, gate: Gate) -> Option<(Rank, StreamKey)> {
+        let (&rank, line) = self.by_gate.get(&gate)?.first_key_value()?;
+        Some((rank, line.onions.values().next()?.0))
     }
 }

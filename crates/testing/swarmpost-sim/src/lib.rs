@@ -41,6 +41,7 @@ mod sightings;
 mod sites;
 mod stubs;
 mod trips;
+mod uplinks;
 mod worker;
 mod worker_link;
 mod world;

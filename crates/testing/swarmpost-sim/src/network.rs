@@ -8,7 +8,7 @@ use swarmpost_base::{NodeId, codec, limits::PEER_FRAME_BYTES_MAX};
 use swarmpost_service::{Event, Peers};
 use swarmpost_wire::peer::{Channel, PeerFrame};
 
-use crate::{World, copies::Witness};
+use crate::{World, copies::Witness, uplinks::Uplink};
 
 // The node's own timings.
 pub(crate) const CONNECT_WAIT: Duration = Duration::from_secs(3);
@@ -19,6 +19,9 @@ const DEMAND_BACKOFF_MAX: Duration = Duration::from_millis(200);
 const WARM_BACKOFF_MAX: Duration = Duration::from_secs(2);
 /// How late a stray frame can be.
 const STRAY_DELAY_MAX: Duration = Duration::from_millis(1500);
+
+/// From one machine to another, by one connection.
+pub(crate) type Way = (NodeId, NodeId, u64);
 
 pub(crate) type Filter = Box<dyn FnMut(NodeId, NodeId, &PeerFrame) -> bool>;
 
@@ -31,6 +34,7 @@ pub(crate) struct Wires {
     /// The share of frames that are lost, repeated or late, where the sender must put up with that.
     pub stray_share: f64,
     pub filter: Option<Filter>,
+    pub uplinks: BTreeMap<NodeId, Uplink>,
 }
 
 /// One direction between two machines.
@@ -105,7 +109,23 @@ impl World {
                 return;
             }
         }
+        match self.wires.uplinks.contains_key(&from) {
+            true => self.queue_for_uplink((from, to, connection), frame, witness),
+            false => self.send_now((from, to, connection), frame, witness),
+        }
+    }
+
+    pub(crate) fn send_now(
+        &mut self,
+        (from, to, connection): Way,
+        frame: PeerFrame,
+        witness: Option<Witness>,
+    ) {
         self.transmit(from, to, Packet { connection, frame: Some((frame, witness)) });
+    }
+
+    pub(crate) fn is_open(&mut self, (from, to, connection): Way) -> bool {
+        self.end(from, to).is_some_and(|end| end.open == Some(connection))
     }
 
     pub(crate) fn set_peers(&mut self, id: NodeId, peers: Arc<Peers>) {
@@ -232,10 +252,11 @@ impl World {
             }
             return self.pipe(from, to).held.push(packet);
         }
-        let is_open = self.end(to, from).is_some_and(|end| end.open == Some(connection));
+        let is_open = self.is_open((to, from, connection));
         match packet.frame {
             Some((frame, witness)) if is_open => {
                 self.watch_frame(from, to, &frame);
+                self.drop_closed_replies((to, from, connection), &frame);
                 self.deliver(to, Event::Peer(from, frame), witness);
             }
             Some(_) => self.transmit(to, from, Packet { connection, frame: None }),

@@ -132,7 +132,7 @@ impl World {
         match arrival {
             Arrival::Notice(_) | Arrival::Delivered(_) | Arrival::Echo => return,
             // A busy guard says how long to wait.
-            Arrival::Down(_, Down::Taken { .. }) => return,
+            Arrival::Down(_, Down::Taken { .. } | Down::Delayed) => return,
             Arrival::Down(_, Down::Spare) => {
                 self.fail("a guard used a spare route that it was not given".into())
             }

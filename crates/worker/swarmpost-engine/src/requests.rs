@@ -146,6 +146,8 @@ struct Flight {
     is_in_line: bool,
     /// Whether the guard's last word was that it holds the onion back.
     is_held: bool,
+    /// Whether its replies stand in line at the middle. Asking again would only go to the back of that line.
+    is_delayed: bool,
     /// When to report that it is still in a member's queue.
     impatient_at: Option<Moment>,
     /// When streams that the guard would serve after it first passed it, and when they last did.
@@ -233,6 +235,7 @@ impl Requests {
                 behind_at: now,
                 is_in_line: false,
                 is_held: false,
+                is_delayed: false,
                 impatient_at: None,
                 overtaken: None,
                 has_rested: false,
@@ -256,6 +259,7 @@ impl Requests {
         if let Some(flight) = self.flights.get_mut(&stream) {
             flight.stage = if resting { Stage::Resting } else { Stage::Flowing };
             flight.has_rested |= resting;
+            flight.is_delayed &= !resting;
         }
     }
 
@@ -265,13 +269,12 @@ impl Requests {
             unsent: unsent
                 .reduce(|(at, bytes), (other_at, other_bytes)| (at.min(other_at), bytes + other_bytes)),
             anything: !self.flights.is_empty() || !self.reports.is_empty(),
-            mid_stream: self.flights.values().any(|flight| {
+            mid_stream: self.flights.values().filter(|flight| !flight.is_delayed).any(|flight| {
                 flight.stage == Stage::Flowing || flight.stage == Stage::Asked && flight.is_in_line
             }),
-            following: self
-                .flights
-                .values()
-                .any(|flight| matches!(flight.stage, Stage::Resting | Stage::Queued) || flight.is_held),
+            following: self.flights.values().any(|flight| {
+                matches!(flight.stage, Stage::Resting | Stage::Queued) || flight.is_held || flight.is_delayed
+            }),
         }
     }
 
@@ -332,6 +335,15 @@ impl Requests {
                 return None;
             }
             Down::Reply { route, sealed, last } => (route, sealed, last),
+            // No relay gets to hold up a write.
+            Down::Delayed if !flight.request.is_read => return None,
+            Down::Delayed => {
+                (flight.is_delayed, flight.impatient_at, flight.clock) = (true, None, now);
+                if matches!(flight.stage, Stage::Unsent | Stage::Late) {
+                    flight.stage = Stage::Asked;
+                }
+                return None;
+            }
             Down::Spare => {
                 flight.spares += 1;
                 if flight.request.is_read {
@@ -522,7 +534,7 @@ impl Requests {
                 out.push(Output::Cancel { link: link.id, stream });
                 self.end(stream, Failure::Silence);
             } else {
-                (flight.stage, flight.is_held) = (Stage::Late, false);
+                (flight.stage, flight.is_held, flight.is_delayed) = (Stage::Late, false, false);
                 if !flight.has_word {
                     link.note_late_request(now);
                 }
@@ -595,6 +607,9 @@ impl Flight {
         let excused = clock.max(self.excuse.until);
         match self.stage {
             Stage::Unsent | Stage::Resting => None,
+            _ if self.is_delayed && self.impatient_at.is_none() => {
+                Some((clock + QUEUE_WAIT_MAX).max(excused) + wait + 2 * link.rtt)
+            }
             Stage::Queued => Some(match self.impatient_at {
                 // Its answer may only be behind a download.
                 Some(at) => at.max(excused + link.rtt),

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use socket2::{SockRef, TcpKeepalive};
 use swarmpost_base::limits::PEER_FRAME_BYTES_MAX;
 use swarmpost_service::Event;
+use swarmpost_wire::peer::{Forward, PeerFrame};
 use tokio::io::AsyncWrite;
 use tokio::net::TcpStream;
 use tokio::sync::SemaphorePermit;
@@ -209,6 +210,9 @@ impl Link {
                 return Err(io::Error::other("this node stalled, and what waited is stale"));
             }
             for frame in frames {
+                if let PeerFrame::Forward(circuit, Forward::Close) = frame {
+                    self.live.forget(circuit);
+                }
                 self.report(Event::Peer(self.peer, frame)).await;
             }
         }

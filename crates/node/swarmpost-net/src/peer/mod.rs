@@ -3,6 +3,7 @@
 //! A pair of nodes shares one live connection, whichever side dialled. Copies go one way, on a connection that the sender
 //! opens when it has some.
 
+mod aside;
 mod batch;
 mod connection;
 mod copy;
@@ -26,6 +27,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::sync::{Notify, Semaphore, mpsc};
 use tokio::task::AbortHandle;
 
+pub use aside::Aside;
 pub(crate) use connection::keep_alive;
 use connection::{Open, Reception, Stream};
 use process::{Doubts, Process};

@@ -1,32 +1,24 @@
 //! Frames on their way to one connection.
 //!
 //! They leave in order, with one exception. When a crowd catches up, its large replies can be seconds of work, so they
-//! wait aside, and whatever belongs to none of their circuits goes first: pushes, first replies, pings and Raft.
+//! wait [`Aside`], and whatever belongs to none of their circuits goes first: pushes, first replies, pings and Raft.
 //! Those could be seconds of work too, so the node is told when replies pile up, and a member then holds its crowd back.
 
-use std::collections::{HashMap, VecDeque};
 use std::io;
-use std::sync::Mutex;
+use std::sync::{LazyLock, Mutex};
+use std::time::Instant;
 
-use swarmpost_base::{codec, limits::PEER_FRAME_BYTES_MAX};
+use swarmpost_base::limits::PEER_FRAME_BYTES_MAX;
 use swarmpost_wire::peer::{Back, CircuitId, PeerFrame};
 use tokio::sync::Notify;
 
-use super::batch::Batch;
+use super::{Aside, batch::Batch};
 use crate::lock;
 
 /// Past this the connection is given up, which is how its user learns that frames were lost.
 const QUEUED_BYTES_MAX: usize = 4 * PEER_FRAME_BYTES_MAX;
-/// Past this a circuit is reset instead of waiting aside. That costs one reader a retry, and a lost connection all of them.
-const ASIDE_BYTES_MAX: usize = 64 << 20;
-/// The resets wait too, so their number has a limit, past which the connection is given up.
-const ASIDE_FRAMES_MAX: usize = 256 * 1024;
-/// Larger than the frame of a text or of a stream's opening.
-const LARGE_BYTES_MIN: usize = 4096;
-/// How much of the large replies goes into one write, and so how much a small frame waits behind.
-const TURN_BYTES: usize = 128 * 1024;
-/// So much behind an unfinished write clogs the connection. It keeps the socket fed while the node hears that it is clear.
-const CLOGGED_BYTES_MIN: usize = 16 * 1024;
+
+static START: LazyLock<Instant> = LazyLock::new(Instant::now);
 
 #[derive(Default)]
 pub struct Queue {
@@ -39,10 +31,7 @@ pub struct Queue {
 #[derive(Default)]
 struct State {
     batch: Batch,
-    aside: VecDeque<(CircuitId, PeerFrame)>,
-    aside_bytes: usize,
-    /// How many frames each circuit has aside.
-    circuits_aside: HashMap<CircuitId, usize>,
+    aside: Aside,
     writing: bool,
     overflowed: bool,
     is_clogged: bool,
@@ -50,55 +39,33 @@ struct State {
 
 impl State {
     fn is_empty(&self) -> bool {
-        self.batch.is_empty() && self.aside.is_empty()
+        self.batch.is_empty() && self.aside.bytes() == 0
     }
 
     fn is_long(&self) -> bool {
-        self.batch.len() + self.aside_bytes >= CLOGGED_BYTES_MIN
+        self.aside.is_clogging(self.batch.len())
     }
 
     fn push(&mut self, frame: &PeerFrame) -> Option<CircuitId> {
-        let is_behind = !self.aside.is_empty() || self.batch.len() >= TURN_BYTES;
-        match *frame {
-            PeerFrame::Back(circuit, _)
-                if is_behind
-                    && (codec::encoded_len(frame) >= LARGE_BYTES_MIN
-                        || self.circuits_aside.contains_key(&circuit)) =>
-            {
-                let is_full = self.aside_bytes > ASIDE_BYTES_MAX;
-                let frame = if is_full { PeerFrame::Back(circuit, Back::Reset) } else { frame.clone() };
-                self.aside_bytes += codec::encoded_len(&frame);
-                *self.circuits_aside.entry(circuit).or_default() += 1;
-                self.aside.push_back((circuit, frame));
-                is_full.then_some(circuit)
-            }
-            _ => {
-                self.batch.push(frame);
-                None
-            }
+        if !self.aside.keeps(frame, self.batch.len()) {
+            self.batch.push(frame);
         }
+        self.aside.shed().inspect(|&circuit| self.batch.push(&PeerFrame::Back(circuit, Back::Reset)))
     }
 
     fn take(&mut self) -> Batch {
         let mut batch = std::mem::take(&mut self.batch);
-        let full = batch.len() + TURN_BYTES;
-        while let Some((circuit, frame)) = self.aside.pop_front_if(|_| batch.len() < full) {
-            self.aside_bytes -= codec::encoded_len(&frame);
-            if let Some(count @ 2..) = self.circuits_aside.remove(&circuit) {
-                self.circuits_aside.insert(circuit, count - 1);
-            }
-            batch.push(&frame);
-        }
+        self.aside.take(START.elapsed(), |frame| batch.push(&frame));
         batch
     }
 }
 
 impl Queue {
-    /// Returns the frame's circuit if that has been reset instead. The peer ignores whatever follows a reset.
+    /// Returns a circuit that has been reset to make room, if one has. The peer ignores whatever follows a reset.
     pub fn push(&self, frame: &PeerFrame) -> Option<CircuitId> {
         let mut state = lock(&self.state);
         // Nothing may follow a gap, even if there is room again.
-        if state.overflowed || state.batch.len() > QUEUED_BYTES_MAX || state.aside.len() > ASIDE_FRAMES_MAX {
+        if state.overflowed || state.batch.len() > QUEUED_BYTES_MAX {
             state.overflowed = true;
             self.overflow.notify_one();
             return None;
@@ -112,6 +79,11 @@ impl Queue {
             self.clog_changed.notify_one();
         }
         reset
+    }
+
+    /// The peer has closed this circuit, so what waits aside for it would be sent in vain.
+    pub fn forget(&self, circuit: CircuitId) {
+        lock(&self.state).aside.forget(circuit);
     }
 
     /// Returns once the connection is clogged with replies, or once it is not.
@@ -195,6 +167,7 @@ mod tests {
         while !queue.is_empty() {
             write();
         }
+        frames.retain(|frame| !matches!(frame, PeerFrame::Back(_, Back::Queued)));
         // It waits only for the openings, which are 3 MB of the 51.
         let place = frames.iter().position(|frame| *frame == reply(crowd.end, 1500)).unwrap();
         assert!(first_bytes < 4_000_000 && place < 1600, "{first_bytes} {place}");
@@ -206,10 +179,15 @@ mod tests {
     fn a_full_queue_resets_large_readers_and_keeps_the_connection_and_its_pushes() {
         let queue = Queue::default();
         let reset = (0..).find_map(|circuit| queue.push(&reply(circuit, 16_000))).unwrap();
-        assert_eq!(queue.push(&reply(reset.0, 300)), Some(reset));
-        assert_eq!(queue.push(&reply(reset.0 + 1, 1500)), None);
-        let state = lock(&queue.state);
-        assert!(!state.overflowed && state.aside_bytes < ASIDE_BYTES_MAX + 17_000);
-        assert_eq!(state.aside.back(), Some(&(reset, PeerFrame::Back(reset, Back::Reset))));
+        assert!(queue.push(&reply(1 << 20, 1500)).is_none() && lock(&queue.state).aside.bytes() <= 64 << 20);
+        // A long push takes the room of a reader who has more waiting.
+        let push = CircuitId(2 << 20);
+        assert!((0..2).all(|_| queue.push(&reply(push.0, 7000)) != Some(push)));
+        let (mut frames, mut deframer) = (Vec::<PeerFrame>::new(), Deframer::default());
+        for piece in queue.take().pieces() {
+            deframer.feed(&piece, 1 << 20, |it| frames.push(it)).unwrap();
+        }
+        let expected = [PeerFrame::Back(reset, Back::Reset), reply(1 << 20, 1500), reply(push.0, 7000)];
+        assert!(!lock(&queue.state).overflowed && expected.iter().all(|frame| frames.contains(frame)));
     }
 }

@@ -7,7 +7,7 @@ use swarmpost_base::NodeId;
 use swarmpost_map::Contact;
 use swarmpost_net::{Calls, Listener, PeerLinks, Services, call};
 use swarmpost_service::{Event, Peers, STALL_MAX};
-use swarmpost_wire::peer::{Back, Channel, CircuitId, PeerFrame};
+use swarmpost_wire::peer::{Back, Channel, CircuitId, Forward, PeerFrame};
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 
@@ -290,4 +290,25 @@ async fn a_watched_peer_whose_port_closes_is_undiallable_though_its_link_lasts()
     };
     tokio::time::timeout(Duration::from_secs(20), noticed).await.unwrap();
     assert_eq!(a.links.connected(), 1);
+}
+
+#[tokio::test]
+async fn replies_that_wait_for_a_circuit_are_not_sent_once_it_is_closed() {
+    const FRAMES: usize = 3000;
+    let (mut a, mut b) = pair(true);
+    a.expect_up().await;
+    b.expect_up().await;
+    let reply = |circuit| {
+        PeerFrame::Back(CircuitId(circuit), Back::Reply { sealed: vec![0; 16_000].into(), last: false })
+    };
+    // Far more than the sockets hold, while nobody takes them.
+    (0..FRAMES).for_each(|_| a.links.send(b.id, Channel::Live, &reply(1)));
+    b.links.send(a.id, Channel::Live, &PeerFrame::Forward(CircuitId(1), Forward::Close));
+    while !matches!(next(&mut a.events).await, Event::Peer(..)) {}
+    let mut came = 0;
+    while !a.links.is_flushed() {
+        let event = tokio::time::timeout(Duration::from_millis(50), b.events.recv()).await;
+        came += usize::from(event.is_ok());
+    }
+    assert!(came < FRAMES / 2, "{came} frames came");
 }

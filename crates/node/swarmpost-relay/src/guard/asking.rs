@@ -1,5 +1,6 @@
 //! An onion until its first reply: its wait for room at a middle, its routes, and what its worker is told meanwhile.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,6 +12,7 @@ use swarmpost_wire::peer::{CircuitId, Forward, Reach};
 
 use super::{Attempt, Guard, Stream, StreamKey, UNANSWERED_BYTES_MAX, UNANSWERED_MAX, down};
 use crate::circuits::{Leg, forward};
+use crate::congestion::Congestion;
 use crate::habit::REST_MS;
 use crate::lines::{Gate, Rank, Ticket};
 use crate::{NEVER, pace::work, peers::Peers};
@@ -100,8 +102,10 @@ impl Guard {
         }
         let usable = |(_, route): &(u8, Route)| is_usable(cx, peers, self.reach, route.middle);
         while asking.untried.pop_if(|route| !usable(route)).is_some() {}
-        let is_free =
-            |middle| peers.has_room(middle, now) && self.lines.work_ahead(Gate::Middle(middle), rank) == 0;
+        let is_free = |middle| {
+            has_room(peers, &self.congested, middle, now, rank)
+                && self.lines.work_ahead(Gate::Middle(middle), rank) == 0
+        };
         let Some(first) = asking.untried.len().checked_sub(1) else {
             return self.try_next_route(cx, peers, key);
         };
@@ -125,9 +129,15 @@ impl Guard {
 
     /// Sends what there is room for and the spares that are due, and returns when the next is.
     pub fn run_timers(&mut self, cx: &mut Context<'_>, peers: &mut Peers) -> Moment {
+        let now = cx.now.moment;
+        self.congested.retain(|&middle, congestion| {
+            let is_open = |leg| self.legs.contains_key(&leg) || self.branches.legs.contains_key(&leg);
+            congestion.review(now, |circuit| is_open((middle, circuit)))
+        });
         for middle in self.lines.middles() {
             let is_usable = is_usable(cx, peers, self.reach, middle);
-            while (!is_usable || peers.has_room(middle, cx.now.moment))
+            while let Some((rank, _)) = self.lines.first(Gate::Middle(middle))
+                && (!is_usable || has_room(peers, &self.congested, middle, now, rank))
                 && let Some(key) = self.take_first(Gate::Middle(middle))
             {
                 if is_usable {
@@ -147,11 +157,12 @@ impl Guard {
             self.start(cx, peers, key);
         }
         let wake = self.timers.first().map_or(NEVER, |&(at, _)| at);
+        let wake = self.congested.values().map(Congestion::next_review).fold(wake, Moment::min);
         wake.min(self.throttle.next_expiry()).min(self.expire_branches(cx))
     }
 
     fn take_first(&mut self, gate: Gate) -> Option<StreamKey> {
-        let key = self.lines.first(gate)?;
+        let (_, key) = self.lines.first(gate)?;
         let Some(Stream::Asking(asking)) = self.streams.get_mut(&key) else { return None };
         self.lines.leave(asking.ticket.take()?);
         Some(key)
@@ -183,8 +194,9 @@ impl Guard {
             };
         }
         asking.legs.iter().for_each(|&(middle, _)| peers.time(cx, middle));
-        let has_room = asking.untried.iter().any(|(_, route)| peers.has_room(route.middle, now));
-        if self.spare_debt >= SPARE_DEBT_MAX || !has_room {
+        let is_free =
+            |(_, route): &(u8, Route)| has_room(peers, &self.congested, route.middle, now, asking.rank);
+        if self.spare_debt >= SPARE_DEBT_MAX || !asking.untried.iter().any(is_free) {
             asking.untried.clear();
         } else {
             self.spare_debt += SPARE_COST;
@@ -208,6 +220,7 @@ impl Guard {
             let leg = (middle, CircuitId(self.circuit_base + self.circuits_total));
             asking.legs.push(leg);
             peers.expect(middle, now);
+            self.congested.entry(middle).and_modify(Congestion::note_start);
             let is_hedge = asking.legs.len() > 1;
             forward(cx, leg, Forward::Open { header, payload: asking.payload.clone(), is_hedge });
             let sent_at = self.running.at(now);
@@ -260,6 +273,17 @@ impl Guard {
 fn is_usable(cx: &Context<'_>, peers: &Peers, own_reach: Reach, node: NodeId) -> bool {
     let is_dead_end = peers.reach(node) == Reach::Nothing && own_reach > Reach::Nothing;
     cx.network.roster.duty(node) == Some(Duty::Middle) && peers.usable(node) && !is_dead_end
+}
+
+/// Whether a middle has room for the onion, and the way back from it for the replies.
+fn has_room(
+    peers: &Peers,
+    congested: &BTreeMap<NodeId, Congestion>,
+    middle: NodeId,
+    now: Moment,
+    rank: Rank,
+) -> bool {
+    peers.has_room(middle, now) && congested.get(&middle).is_none_or(|congestion| congestion.has_room(rank))
 }
 
 /// Tells the worker not to ask again for so long.

@@ -13,7 +13,7 @@ use swarmpost_service::Context;
 use swarmpost_wire::link::{Breakage, Claim, Down, LinkId, OnionName, StreamId};
 use swarmpost_wire::peer::Forward;
 
-use super::{BUSY, Guard, STREAMS_PER_LINK_MAX, Stream, StreamKey, down};
+use super::{BUSY, Guard, QUEUED_BYTES_MAX, STREAMS_PER_LINK_MAX, Stream, StreamKey, down};
 use crate::circuits::{Leg, forward};
 use crate::{NEVER, flow::Flow};
 
@@ -23,6 +23,10 @@ const UNCLAIMED_MAX: Duration = Duration::from_secs(30);
 const CLAIMS_MAX: usize = 4;
 /// What a claim's receipt announces: the time in which a whole branch comes from its member.
 const FRAMES_WAIT_MS: u16 = 1500;
+/// A guard that holds more than the first opens no branch, and past the second it takes no more of any. The reader then asks
+/// the member, which sends only as fast as the link takes it.
+const OPENED_BELOW_BYTES: u64 = QUEUED_BYTES_MAX / 4;
+const TAKEN_BELOW_BYTES: u64 = QUEUED_BYTES_MAX / 2;
 
 pub type BranchKey = (LinkId, OnionName);
 
@@ -43,7 +47,17 @@ struct Branch {
     /// Each with the frames that it still waits for.
     claims: Vec<(StreamId, VecDeque<Range<u16>>)>,
     was_claimed: bool,
+    /// Whether its frames have had to wait at the middle.
+    is_delayed: bool,
     expires_at: Moment,
+}
+
+impl Branch {
+    /// The time that it has spent at the middle does not count against its worker.
+    fn renew(&mut self, now: Moment, key: BranchKey, expiries: &mut BTreeSet<(Moment, BranchKey)>) {
+        expiries.remove(&(std::mem::replace(&mut self.expires_at, now + UNCLAIMED_MAX), key));
+        expiries.insert((self.expires_at, key));
+    }
 }
 
 impl Branches {
@@ -60,14 +74,24 @@ impl Guard {
             _ => None,
         });
         let Branches { all, legs, expiries } = &mut self.branches;
-        let Some(key) = key.filter(|key| !all.contains_key(key)) else {
+        let Some(key) = key.filter(|key| !all.contains_key(key) && self.queued_bytes <= OPENED_BELOW_BYTES)
+        else {
             return forward(cx, leg, Forward::Close);
         };
         let expires_at = cx.now.moment + UNCLAIMED_MAX;
         let (flow, (frames, claims)) = (Some(Flow::new(leg, key.1)), Default::default());
         all.insert(
             key,
-            Branch { flow, frames, arrived_bytes: 0, held_bytes: 0, claims, was_claimed: false, expires_at },
+            Branch {
+                flow,
+                frames,
+                arrived_bytes: 0,
+                held_bytes: 0,
+                claims,
+                was_claimed: false,
+                is_delayed: false,
+                expires_at,
+            },
         );
         legs.insert(leg, key);
         expiries.insert((expires_at, key));
@@ -87,14 +111,29 @@ impl Guard {
         branch.frames.push(Some(sealed));
         branch.held_bytes += bytes as u64;
         self.queued_bytes += bytes as u64;
+        if branch.is_delayed {
+            branch.renew(cx.now.moment, key, &mut self.branches.expiries);
+        }
         if last {
+            return self.end_branch(cx, leg);
+        }
+        if self.queued_bytes > TAKEN_BELOW_BYTES {
+            forward(cx, leg, Forward::Close);
             return self.end_branch(cx, leg);
         }
         if let Some(flow) = &mut branch.flow {
             flow.queued_bytes += bytes as u32;
-            flow.drain(cx, bytes as u32);
+            flow.drain(cx, bytes as u32, self.congested.contains_key(&leg.0));
         }
         self.serve_claims(cx, key);
+    }
+
+    pub(super) fn delay_branch(&mut self, cx: &mut Context<'_>, leg: Leg) {
+        let Some(&key) = self.branches.legs.get(&leg) else { return };
+        let Some(branch) = self.branches.all.get_mut(&key) else { return };
+        branch.is_delayed = true;
+        branch.renew(cx.now.moment, key, &mut self.branches.expiries);
+        branch.claims.iter().for_each(|&(stream, _)| down(cx, (key.0, stream), Down::Delayed));
     }
 
     /// No more will come by `leg`. What has come can still be claimed.
@@ -121,6 +160,9 @@ impl Guard {
         branch.was_claimed = true;
         self.streams.insert(stream, Stream::Claiming(claim.onion, 0));
         down(cx, stream, Down::Taken { spare_after_ms: FRAMES_WAIT_MS });
+        if branch.is_delayed && branch.flow.is_some() {
+            down(cx, stream, Down::Delayed);
+        }
         self.serve_claims(cx, key);
     }
 

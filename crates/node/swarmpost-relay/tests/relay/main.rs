@@ -2,6 +2,7 @@
 
 mod branches;
 mod crowded_fleet;
+mod full_links;
 mod roll_calls;
 mod storms;
 

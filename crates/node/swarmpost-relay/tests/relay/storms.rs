@@ -85,7 +85,7 @@ fn storm(least_ms: u64, mean_queue_ms: f64) -> Figures {
                         Down::Spare => {}
                         _ if fate.random_bool(LOSS_AT_GUARD) => continue,
                         Down::Reply { .. } => _ = read.took_ms.get_or_insert(now_ms - read.first_ms),
-                        Down::Broken(why) => panic!("{why:?}"),
+                        Down::Broken(_) | Down::Delayed => panic!("{down:?}"),
                     }
                     read.gives_up_ms = now_ms + read.wait_ms;
                 }

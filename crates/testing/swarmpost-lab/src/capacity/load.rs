@@ -423,7 +423,7 @@ impl Link {
             let mut got_past_relays = true;
             let answer = match down {
                 // With one route, a guard says these only of an onion that must wait.
-                Down::Spare | Down::Taken { .. } => continue,
+                Down::Spare | Down::Taken { .. } | Down::Delayed => continue,
                 Down::Broken(Breakage::Busy { retry_after_ms }) => {
                     got_past_relays = false;
                     Answer::Busy(retry_after_ms)

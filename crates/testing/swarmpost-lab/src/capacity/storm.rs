@@ -331,7 +331,7 @@ impl Line {
             };
             let (mailbox, reader) = self.open.get_mut(&stream).context("a reply came unasked")?;
             let replies = match down {
-                Down::Spare | Down::Taken { .. } => continue,
+                Down::Spare | Down::Taken { .. } | Down::Delayed => continue,
                 Down::Broken(_) => None,
                 Down::Reply { route, sealed, .. } => reader.read(route, &sealed).ok(),
             };

@@ -32,6 +32,8 @@ pub struct Try {
     pub errand: Errand,
     pub failures: u32,
     stage: Stage,
+    /// Whether its replies stand in line at the middle.
+    is_delayed: bool,
     /// `None` while it waits to be asked.
     reader: Option<ReplyReader>,
     /// An earlier try, which may only be slow. The first to bring an answer is kept.
@@ -54,7 +56,16 @@ enum Stage {
 impl Try {
     pub fn new(errand: Errand) -> Self {
         let (stage, due) = (Stage::Failed, Instant::now());
-        Self { errand, failures: 0, stage, reader: None, late: None, due, received_bytes: 0 }
+        Self {
+            errand,
+            failures: 0,
+            stage,
+            is_delayed: false,
+            reader: None,
+            late: None,
+            due,
+            received_bytes: 0,
+        }
     }
 
     fn patience(&self) -> Duration {
@@ -100,7 +111,7 @@ impl Tries {
         received_bytes: u64,
     ) {
         tried.wait(if reader.is_some() { Stage::Unsent } else { Stage::Failed }, ANSWER_WAIT);
-        self.0.insert(stream, Try { reader, received_bytes, ..tried });
+        self.0.insert(stream, Try { reader, received_bytes, is_delayed: false, ..tried });
     }
 
     /// Those that are to be asked again now.
@@ -161,13 +172,18 @@ impl Tries {
             }
             Down::Spare if is_asked => tried.wait(Stage::Asked, patience),
             Down::Taken { .. } | Down::Spare => {}
+            Down::Delayed => {
+                tried.is_delayed = true;
+                tried.wait(Stage::Queued, QUEUE_WAIT_MAX + patience);
+            }
             Down::Broken(Breakage::Busy { retry_after_ms }) => {
                 tried.fail(link, stream, Duration::from_millis(retry_after_ms.into()));
             }
             Down::Broken(_) => tried.fail(link, stream, Duration::ZERO),
             Down::Reply { route, sealed, last } => match reader.read(route, &sealed) {
                 Ok(_) if reader.is_queued() && !last => {
-                    let looks_elsewhere = tried.failures == 0 && errands.is_for_group(&tried.errand);
+                    let looks_elsewhere =
+                        tried.failures == 0 && !tried.is_delayed && errands.is_for_group(&tried.errand);
                     if !(looks_elsewhere && tried.stage == Stage::Queued) {
                         tried.wait(
                             Stage::Queued,
@@ -216,6 +232,9 @@ impl Tries {
         }
         match heard {
             Some(Heard::Last) => drop(self.0.remove(&name)),
+            None if !is_over && tried.is_delayed => {
+                tried.wait(Stage::Queued, QUEUE_WAIT_MAX + tried.patience())
+            }
             None if !is_over => tried.wait(Stage::Flowing, tried.patience() + RESEND_WAIT),
             _ => tried.fail(link, name, RETRY_GAP * (1 << DOUBLINGS_MAX.min(tried.failures))),
         }
