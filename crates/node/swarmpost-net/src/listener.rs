@@ -92,7 +92,7 @@ impl Door {
                 swarmpost_link::tune_for_bad_links(&stream)?;
                 let from = stream.peer_addr()?;
                 let mut stream = RtcStream::new(stream, from, settings.clone());
-                stream.begin(|is_returning| workers.wait_for_handshake(is_returning)).await?;
+                stream.begin(workers).await?;
                 return workers.greet_tcp(from.ip(), stream).await;
             }
         }

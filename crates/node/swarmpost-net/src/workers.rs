@@ -23,7 +23,7 @@ use swarmpost_service::{Event, LinkAction, LinkEvent};
 use swarmpost_wire::link::{
     Down, Greeting, Hello, LinkId, MapStart, Notice, Onion, StreamId, TWICE_BYTES_MAX,
 };
-use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite};
+use tokio::io::{AsyncBufRead, AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio_rustls::{StartHandshake, server::TlsStream};
 
@@ -158,18 +158,30 @@ impl WorkerLinks {
     /// Makes a worker's handshake by TLS, at its turn.
     pub async fn accept_tls<S: AsyncRead + AsyncWrite + Unpin>(
         &self,
-        start: StartHandshake<S>,
+        mut start: StartHandshake<S>,
     ) -> io::Result<TlsStream<S>> {
         let is_returning = tls::is_returning(&start.client_hello());
-        self.wait_for_handshake(is_returning).await;
+        // A worker has nothing more to say before it is answered, except that it is leaving.
+        self.wait_for_handshake(is_returning, &mut start.io, 0).await?;
         start.into_stream(self.tls.config()).await
     }
 
-    /// Returns once a connection by TCP may have its handshake.
-    pub(crate) async fn wait_for_handshake(&self, is_returning: bool) {
-        if let Some(turn) = self.door.turn_for_handshake(is_returning) {
-            turn.await;
+    /// Returns once a connection by TCP may have its handshake, with what it has sent meanwhile. One that closes, or sends
+    /// more than `early_bytes_max`, gives its place up.
+    pub(crate) async fn wait_for_handshake(
+        &self,
+        is_returning: bool,
+        socket: &mut (impl AsyncRead + Unpin),
+        early_bytes_max: usize,
+    ) -> io::Result<Vec<u8>> {
+        let Some(turn) = self.door.turn_for_handshake(is_returning) else { return Ok(Vec::new()) };
+        let (mut early, mut socket) = (Vec::new(), socket.take(early_bytes_max as u64 + 1));
+        tokio::select! {
+            biased;
+            _ = socket.read_to_end(&mut early) => return Err(io::ErrorKind::ConnectionAborted.into()),
+            () = turn => {}
         }
+        Ok(early)
     }
 
     /// Acts on a link, if it is still open.

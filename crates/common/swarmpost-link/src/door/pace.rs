@@ -27,12 +27,17 @@ const MEAN_SECONDS: f64 = 4.0;
 const CROWD_TURNS: f64 = 8.0;
 /// A longer gap between looks was a stall, and says nothing of the guard's speed.
 const STALL: Duration = Duration::from_secs(1);
+/// A guard that stands still so soon after it had no lag is not held up by its work, but by its host.
+const KEEPS_UP_FOR_SECONDS: f64 = 0.5;
 
 #[derive(Default)]
 pub struct Pace {
     /// `None` while the door stands open.
     mean: Option<Mean>,
     lag: f64,
+    /// For how much longer the guard counts as keeping up, and whether it has stood still since it was seen to.
+    keeps_up_for: f64,
+    has_stood_still: bool,
     /// Turns, each of which fades away in about [`RECENT_SECONDS`].
     recent: f64,
 }
@@ -76,6 +81,7 @@ impl Pace {
     /// One look, so long after the last.
     pub fn note_lag(&mut self, passed: Duration, lag: Duration, has_line: bool) {
         let (seconds, lag) = (passed.min(STALL).as_secs_f64(), lag.as_secs_f64().min(LAG_MAX));
+        let lag = if self.is_hosts_fault(seconds, lag, has_line) { lag.min(LAG_TARGET) } else { lag };
         self.lag += (lag - self.lag) * (seconds / LAG_SMOOTHING_SECONDS).min(1.0);
         match &mut self.mean {
             None if lag > LAG_TO_CLOSE => {
@@ -88,5 +94,13 @@ impl Pace {
                 *mean = Mean { turns: mean.turns * kept, seconds: (mean.seconds + seconds) * kept };
             }
         }
+    }
+
+    fn is_hosts_fault(&mut self, seconds: f64, lag: f64, has_line: bool) -> bool {
+        (self.keeps_up_for, self.has_stood_still) = match has_line && lag < LAG_TO_OPEN {
+            true => (KEEPS_UP_FOR_SECONDS, false),
+            false => (self.keeps_up_for - seconds, self.has_stood_still || seconds > LAG_TARGET),
+        };
+        self.keeps_up_for > 0.0 && self.has_stood_still && self.mean.is_some()
     }
 }

@@ -21,6 +21,10 @@ const BURST_SECONDS: f64 = 0.1;
 const BURST_TURNS: [f64; 2] = [2.0, 48.0];
 /// A handshake's share of all that a newcomer costs.
 pub const HANDSHAKE_TURNS: f64 = 1.0 / 3.0;
+/// Handshakes go before the waking until they are so many turns ahead, and then have half of the turns.
+const HANDSHAKES_LEAD_MAX: f64 = 16.0;
+/// A worker that hears nothing gives its dial up after 12 s. In one long line, every turn would come just too late.
+const SILENT_WAIT_MAX: Duration = Duration::from_secs(6);
 
 /// The lines, in the order in which they are served.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,13 +47,22 @@ pub struct Ticket(Rank, f64);
 enum Waiter {
     /// A worker who has yet to make its handshake, and is called by a packet.
     Outside(Name),
-    /// A connection, for its handshake or after it, with the part of a turn which that takes.
-    Inside(oneshot::Sender<()>, f64),
+    /// A connection, for its handshake or after it, with the part of a turn which that takes, and when it came.
+    Inside(oneshot::Sender<()>, f64, Instant),
 }
 
 impl Waiter {
     fn cost(&self) -> f64 {
-        if let Self::Inside(_, cost) = self { *cost } else { 1.0 }
+        if let Self::Inside(_, cost, _) = self { *cost } else { 1.0 }
+    }
+
+    fn has_left(&self) -> bool {
+        matches!(self, Self::Inside(call, ..) if call.is_closed())
+    }
+
+    /// Whether it is a handshake whose worker may give up before the answer reaches it.
+    fn is_overdue(&self, now: Instant) -> bool {
+        matches!(*self, Self::Inside(_, cost, came) if cost == HANDSHAKE_TURNS && now >= came + SILENT_WAIT_MAX)
     }
 }
 
@@ -76,6 +89,10 @@ enum State {
 pub struct Queue {
     pace: Pace,
     lines: [Line; 3],
+    /// Handshakes that have waited so long that they have a turn only if no other wants one.
+    overdue: VecDeque<Waiter>,
+    /// How many more turns handshakes have had than the waking, while those waited.
+    handshakes_lead: f64,
     places: HashMap<Name, Place>,
     /// The calls that may need repeating, and all that still hold, each with when it was made.
     fresh_calls: VecDeque<(Instant, Name)>,
@@ -93,6 +110,8 @@ impl Queue {
         Self {
             pace: Pace::default(),
             lines: Default::default(),
+            overdue: VecDeque::new(),
+            handshakes_lead: 0.0,
             places: HashMap::new(),
             fresh_calls: VecDeque::new(),
             calls: VecDeque::new(),
@@ -109,7 +128,7 @@ impl Queue {
     }
 
     pub fn waiting(&self) -> usize {
-        self.lines.iter().map(|line| line.waiters.len()).sum()
+        self.lines.iter().map(|line| line.waiters.len()).sum::<usize>() + self.overdue.len()
     }
 
     pub fn rate(&self) -> f64 {
@@ -123,7 +142,7 @@ impl Queue {
         let is_admitted = self.waiting() == 0 && self.turns.min(self.strangers_turns) > 0.0;
         self.strangers_turns = (self.strangers_turns - cost).max(-self.burst());
         if is_admitted {
-            self.spend(cost);
+            self.spend(rank, cost);
         }
         is_admitted
     }
@@ -158,7 +177,8 @@ impl Queue {
     /// Gives a connection a place, unless it is its turn already. Connections have bounds of their own.
     pub fn enter(&mut self, now: Instant, rank: Rank, cost: f64) -> Option<(Ticket, oneshot::Receiver<()>)> {
         let (call, called) = oneshot::channel();
-        (!self.takes_turn(now, rank, cost)).then(|| (self.join(rank, Waiter::Inside(call, cost)), called))
+        (!self.takes_turn(now, rank, cost))
+            .then(|| (self.join(rank, Waiter::Inside(call, cost, now)), called))
     }
 
     /// About how long until that turn.
@@ -179,14 +199,16 @@ impl Queue {
             let place = self.places.get(&name).filter(|place| matches!(place.state, State::Called));
             called.extend(place.map(|place| (name, place.path)));
         }
-        for rank in [Rank::Returning, Rank::Mute, Rank::Waking] {
-            while self.turns > 0.0
-                && let Some(waiter) = self.lines[rank as usize].waiters.pop_front()
-            {
-                self.lines[rank as usize].served += waiter.cost();
-                match waiter {
-                    Waiter::Inside(call, cost) => call.send(()).into_iter().for_each(|()| self.spend(cost)),
-                    Waiter::Outside(name) => called.push((name, self.call(now, name))),
+        while self.turns > 0.0
+            && let Some((rank, waiter)) = self.next_waiter(now)
+        {
+            match waiter {
+                Waiter::Inside(call, cost, _) => {
+                    call.send(()).into_iter().for_each(|()| self.spend(rank, cost))
+                }
+                Waiter::Outside(name) => {
+                    self.spend(rank, 1.0);
+                    called.push((name, self.call(now, name)));
                 }
             }
         }
@@ -197,8 +219,37 @@ impl Queue {
         called
     }
 
+    /// Takes out of each line's front those who have left, and those who soon will.
+    fn clear_fronts(&mut self, now: Instant) {
+        for line in &mut self.lines {
+            while let Some(waiter) = line.waiters.pop_front_if(|it| it.has_left() || it.is_overdue(now)) {
+                line.served += waiter.cost();
+                self.overdue.extend((!waiter.has_left()).then_some(waiter));
+            }
+        }
+        while self.overdue.pop_front_if(|waiter| waiter.has_left()).is_some() {}
+    }
+
+    fn next_waiter(&mut self, now: Instant) -> Option<(Rank, Waiter)> {
+        self.clear_fronts(now);
+        [Rank::Returning, Rank::Mute, Rank::Waking].into_iter().find_map(|rank| {
+            if self.gives_way(rank) {
+                return None;
+            }
+            let line = &mut self.lines[rank as usize];
+            let waiter = line.waiters.pop_front().inspect(|waiter| line.served += waiter.cost());
+            let overdue = || (rank == Rank::Mute).then(|| self.overdue.pop_back())?;
+            Some((rank, waiter.or_else(overdue)?))
+        })
+    }
+
+    /// Whether that rank has had its share of the turns for now. The waking include links whose handshakes are done.
+    fn gives_way(&self, rank: Rank) -> bool {
+        let do_others_wait = !self.lines[Rank::Waking as usize].waiters.is_empty();
+        rank == Rank::Mute && do_others_wait && self.handshakes_lead >= HANDSHAKES_LEAD_MAX
+    }
+
     fn call(&mut self, now: Instant, name: Name) -> Path {
-        self.spend(1.0);
         self.fresh_calls.push_back((now, name));
         self.calls.push_back((now, name));
         let place = self.places.get_mut(&name).expect("a place is kept until after its call");
@@ -216,14 +267,20 @@ impl Queue {
     fn takes_turn(&mut self, now: Instant, rank: Rank, cost: f64) -> bool {
         self.earn(now);
         let is_first = self.lines[..=rank as usize].iter().all(|line| line.waiters.is_empty());
-        let is_taken = is_first && self.turns > 0.0;
+        let is_taken = is_first && self.turns > 0.0 && !self.gives_way(rank);
         if is_taken {
-            self.spend(cost);
+            self.spend(rank, cost);
         }
         is_taken
     }
 
-    fn spend(&mut self, turns: f64) {
+    fn spend(&mut self, rank: Rank, turns: f64) {
+        self.handshakes_lead = match rank {
+            _ if self.lines[Rank::Waking as usize].waiters.is_empty() => 0.0,
+            Rank::Returning => self.handshakes_lead,
+            Rank::Mute => self.handshakes_lead + turns,
+            Rank::Waking => (self.handshakes_lead - turns).max(0.0),
+        };
         self.turns -= turns;
         self.pace.note_turns(turns);
     }

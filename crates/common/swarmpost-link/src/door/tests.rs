@@ -157,6 +157,41 @@ fn a_connection_that_has_left_takes_no_turn() {
     assert_eq!(called.try_recv(), Ok(()));
 }
 
+/// How many of the waking are called while so many handshakes come each second, and how long each handshake waited.
+fn beside_handshakes(each_second: u32, seconds: u32) -> (usize, Vec<Duration>) {
+    let began = Instant::now();
+    let (mut queue, mut handshakes, mut waits) = (crowded(began), Vec::new(), Vec::new());
+    (0..5000).for_each(|number| _ = queue.ask(began, name(number), (address(1), None), Rank::Waking));
+    let mut called = std::collections::BTreeSet::new();
+    for look in 1..=seconds * each_second {
+        let now = began + look * SECOND / each_second;
+        handshakes.extend(queue.enter(now, Rank::Mute, HANDSHAKE_TURNS).map(|(_, call)| (now, call)));
+        called.extend(queue.advance(now, SECOND).into_iter().map(|(name, _)| name));
+        handshakes.retain_mut(|(came, call)| {
+            let is_called = call.try_recv().is_ok();
+            waits.extend(is_called.then_some(now - *came));
+            // A worker gives a silent dial up.
+            !is_called && now - *came < 12 * SECOND
+        });
+    }
+    (called.len(), waits)
+}
+
+#[test]
+fn a_crowd_of_handshakes_leaves_the_waking_half_of_the_turns_and_each_has_its_own_in_good_time() {
+    let (called, waits) = beside_handshakes(50, 60);
+    let handshake_turns = waits.len() as f64 * HANDSHAKE_TURNS;
+    assert!(called > 120 && handshake_turns > 120.0, "{called} beside {handshake_turns}");
+    assert!(waits.iter().all(|wait| *wait < 7 * SECOND), "{waits:?}");
+}
+
+#[test]
+fn a_guard_that_stands_still_half_of_the_time_lets_in_what_it_can_serve_in_the_rest() {
+    let jittery = storm(3000, |at| if at < 1.0 || at % 0.4 < 0.2 { 400.0 } else { 0.0 });
+    println!("{jittery:.2?}");
+    assert!(jittery.wasted < 10.0 && jittery.later_lag < 1.5);
+}
+
 #[test]
 fn the_line_has_a_bound() {
     let now = Instant::now();

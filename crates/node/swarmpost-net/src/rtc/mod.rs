@@ -14,7 +14,7 @@ use bytes::{Buf, BytesMut};
 use tokio::io::{AsyncBufRead, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::time::{Instant, Sleep, sleep};
 
-use crate::frame;
+use crate::{WorkerLinks, frame};
 use channel::Channel;
 pub use channel::Settings;
 pub use rehearsal::{ChannelStep, rehearse_channel};
@@ -23,6 +23,8 @@ pub use rehearsal::{ChannelStep, rehearse_channel};
 pub const FIRST_BYTE: u8 = 0;
 /// The socket is not read while this much waits for the link, or for the socket.
 const WAITING_BYTES_MAX: usize = 32 * 1024;
+/// A browser repeats its checks and its first flight while it waits for its turn.
+const EARLY_BYTES_MAX: usize = 64 * 1024;
 const READ_BYTES: usize = 4096;
 /// The most reads in one pass, so that one link cannot hold up the thread.
 const READS_MAX: usize = 16;
@@ -57,9 +59,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin> RtcStream<S> {
         Self { socket, channel: Channel::new(settings, from), timer, failure: None }
     }
 
-    /// Answers the browser's checks, which are all that a knock sends. Its handshake then waits for `turn`, which is told
-    /// whether the worker is returning.
-    pub async fn begin<T: Future>(&mut self, turn: impl FnOnce(bool) -> T) -> io::Result<()> {
+    /// Answers the browser's checks, which are all that a knock sends. Its handshake then waits for its turn.
+    pub async fn begin(&mut self, workers: &WorkerLinks) -> io::Result<()> {
         let first = loop {
             let mut packet = vec![0; channel::packet_bytes(self.socket.read_u16().await?)?];
             self.socket.read_exact(&mut packet).await?;
@@ -69,8 +70,13 @@ impl<S: AsyncRead + AsyncWrite + Unpin> RtcStream<S> {
             contained(|| self.channel.answer_stun(&packet))?;
             self.socket.write_all_buf(&mut self.channel.outgoing).await?;
         };
-        turn(self.channel.is_returning).await;
-        contained(|| self.channel.read_dtls(Instant::now().into_std(), &first))
+        let is_returning = self.channel.is_returning;
+        let early = workers.wait_for_handshake(is_returning, &mut self.socket, EARLY_BYTES_MAX).await?;
+        let now = Instant::now().into_std();
+        contained(|| {
+            self.channel.read_dtls(now, &first)?;
+            early.chunks(READ_BYTES).try_for_each(|bytes| self.channel.read(now, bytes))
+        })
     }
 
     /// Moves packets both ways, since either direction waits for acknowledgments from the other.

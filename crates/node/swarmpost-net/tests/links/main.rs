@@ -11,6 +11,7 @@ mod guard;
 mod handshakes;
 mod hostile;
 mod lanes;
+mod leavers;
 mod peers;
 mod pulses;
 mod watched;
