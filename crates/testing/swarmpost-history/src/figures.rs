@@ -7,7 +7,7 @@ use serde::Serialize;
 
 use crate::Spread;
 use crate::check::followers::{Push, pushes};
-use crate::history::{History, Mailbox, Name, Send, Spell, TEXT_BYTES_MAX, Worker};
+use crate::history::{FailedFetch, History, Mailbox, Name, Send, Spell, TEXT_BYTES_MAX, Worker};
 use crate::record::{Run, SendResult};
 
 /// The largest message whose send wait counts.
@@ -254,7 +254,9 @@ impl Measurer<'_> {
                     requests.push((page.start, page.end));
                     failed.add(0.0, 1.0);
                 }
-                for &(start, cause) in mailbox.failures.iter().filter(|(start, _)| self.measured(*start)) {
+                for &FailedFetch { start, cause, .. } in
+                    mailbox.failures.iter().filter(|it| self.measured(it.start))
+                {
                     requests.push((start, f64::INFINITY));
                     failed.add(1.0, 1.0);
                     *figures.fetch_failures.entry(names.text(cause).into()).or_default() += 1;

@@ -78,8 +78,7 @@ pub struct Mailbox {
     pub sends: Vec<Send>,
     pub messages: HashMap<Name, Message>,
     pub pages: Vec<Page>,
-    /// When each failed fetch started, and why it failed.
-    pub failures: Vec<(f64, Name)>,
+    pub failures: Vec<FailedFetch>,
     pub showings: Vec<Showing>,
     pub sketches: Vec<Showing>,
     pub arrivals: Vec<Showing>,
@@ -126,6 +125,12 @@ pub struct Page {
     pub last_drain: bool,
     pub expired: u64,
     pub messages: Box<[(Name, u64)]>,
+}
+
+pub struct FailedFetch {
+    pub client: Name,
+    pub start: f64,
+    pub cause: Name,
 }
 
 pub struct Showing {
@@ -267,11 +272,11 @@ impl History {
 
     fn add_fetch(&mut self, fetch: record::Fetch) {
         let record::Fetch { start, end, more, push, last_drain, expired, .. } = fetch;
+        let client = self.names.number(&fetch.client);
         if fetch.result == FetchResult::Failed {
             let cause = self.names.number(fetch.cause.as_deref().unwrap_or("unstated"));
-            return self.mailbox(&fetch.mailbox).failures.push((start, cause));
+            return self.mailbox(&fetch.mailbox).failures.push(FailedFetch { client, start, cause });
         }
-        let client = self.names.number(&fetch.client);
         let [cursor, next] = [fetch.cursor, fetch.next].map(|text| Some(self.names.number(&text?)));
         let messages =
             fetch.messages.iter().map(|item| (self.names.number(&item.id), shorten(&item.digest))).collect();

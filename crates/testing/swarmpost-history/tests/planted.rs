@@ -390,6 +390,24 @@ fn followers_are_judged_after_deaths_that_are_never_undone() {
 }
 
 #[test]
+fn ordered_fails_if_a_crowd_asks_again_and_again_and_hears_nothing() {
+    let passes = |cause: &str, starts: &[f64], others: &[Value]| {
+        let failed = |start: &f64| {
+            json!({"op": "fetch", "client": "b", "mailbox": "m", "cursor": "c2", "next": "c2", "start": start,
+                   "end": start + 1.0, "result": "failed", "cause": cause, "more": true})
+        };
+        let mut lines = sound_with(starts.iter().map(failed).chain(others.iter().cloned()));
+        lines[2]["steady"] = json!(true);
+        report(lines).passed
+    };
+    let (silence, long) = ("no answer in time", [52.0, 60.0, 85.0]);
+    assert!(!passes(silence, &long, &[]));
+    // It was told to wait, it did not wait long, its swarm was out of reach, and it had an answer in between.
+    assert!(passes("a node is busy", &long, &[]) && passes(silence, &[52.0, 60.0, 80.0], &[]));
+    assert!(passes(silence, &[42.0, 60.0, 85.0], &[]) && passes(silence, &long, &read("b", 2, &[], 70.0)));
+}
+
+#[test]
 fn thin_workers_are_unlike_only_by_more_than_chance() {
     let unlike = |whole_count: usize| {
         let worker = |class: &str, number: usize, packets: u64| {

@@ -101,7 +101,7 @@ fn may_have_expired(run: &Run, acked: f64, due: f64) -> bool {
 }
 
 /// When faults went beyond the promise: more nodes were down than may be, or something else stood in the way.
-fn outages(history: &History) -> Vec<Stretch> {
+pub(super) fn outages(history: &History) -> Vec<Stretch> {
     let is_harmless = |fault: &&Fault| ["clock", "join", "leave"].contains(&fault.action.as_str());
     let is_death = |fault: &Fault| {
         ["restart", "kill", "power-loss", "pause", "destroy"].contains(&fault.action.as_str())

@@ -1,5 +1,6 @@
 //! A checker for each of the five promises.
 
+mod crowds;
 mod download;
 pub(crate) mod followers;
 mod kept;
@@ -88,6 +89,7 @@ pub fn all(history: &History, run: &Run) -> BTreeMap<Promise, Verdict> {
         checker.honest_outcomes();
     }
     followers::check(history, run, &mut verdicts);
+    crowds::check(history, &mut verdicts);
     every_worker_drains(history, &mut verdicts);
     unlinked(history, &mut verdicts);
     verdicts.0
