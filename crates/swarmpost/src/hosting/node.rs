@@ -120,6 +120,8 @@ pub fn check(folder: &Folder, output: Output) -> anyhow::Result<()> {
 }
 
 pub fn run(folder: &Folder) -> anyhow::Result<()> {
+    // A dump would hold the node's keys, and on a guard its workers' addresses.
+    swarmpost_client::forbid_core_dumps()?;
     let ending = swarmpost_node::run(&load(folder)?.0, Seams::default());
     // Printing the error blocks if nobody reads the log, and a node that never exits is never restarted.
     thread::spawn(|| {

@@ -1,6 +1,7 @@
 //! Real networks of the shipped binary: the five promises, and the commands that run nodes.
 
 mod commands;
+mod crashes;
 mod disks;
 mod fleet;
 mod floods;
