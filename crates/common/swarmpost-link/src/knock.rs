@@ -25,15 +25,22 @@ use crate::{Sockets, lock};
 pub const KNOCK_BYTES: usize = 43;
 /// A host that loses power cannot end a ring's connection, and is not back sooner than this.
 const RING_WAIT: Duration = Duration::from_secs(20);
-/// A TLS alert, on which a relay hangs up at once.
-const RING: [u8; 7] = [0x15, 3, 3, 0, 2, 2, 0];
+/// An empty hello of TLS. A relay answers it with an alert, where a portal sends a page, or only hangs up.
+const RING: [u8; 9] = [0x16, 3, 1, 0, 4, 1, 0, 0, 0];
+const ALERT: u8 = 0x15;
+/// A portal answers for every relay, and each answer costs a whole connection. So one ring in this long looks for its end.
+const INTERCEPTED_GAP: Duration = Duration::from_secs(3);
 
 /// Knocks by TCP that only a relay's own process can answer.
 ///
 /// A frozen relay's host still accepts connections. The first bytes then wait there, and are answered when it wakes. So
 /// a connection stays open, and further rings at that address share it.
 #[derive(Clone, Default)]
-pub struct Rings(Arc<Mutex<BTreeMap<SocketAddr, Ring>>>);
+pub struct Rings {
+    open: Arc<Mutex<BTreeMap<SocketAddr, Ring>>>,
+    /// The last ring, while something other than a relay has been answering.
+    intercepted: Arc<Mutex<Option<(Instant, SocketAddr)>>>,
+}
 
 #[derive(Clone)]
 struct Ring {
@@ -63,7 +70,7 @@ impl Rings {
         address: SocketAddr,
     ) -> io::Result<()> {
         let open = {
-            let mut all = lock(&self.0);
+            let mut all = lock(&self.open);
             all.retain(|_, ring| ring.is_answered.has_changed().is_ok());
             all.get(&address).cloned()
         };
@@ -72,23 +79,46 @@ impl Rings {
             return is_answered.wait_for(|&it| it).await.map(drop).map_err(io::Error::other);
         }
         let start = Instant::now();
+        if let Some((at, last)) = &mut *lock(&self.intercepted) {
+            if start < *at + if *last == address { RING_WAIT } else { INTERCEPTED_GAP } {
+                return Err(io::ErrorKind::WouldBlock.into());
+            }
+            (*at, *last) = (start, address);
+        }
+        let outcome = self.connect_and_ring(sockets, device, address).await;
+        let is_intercepted = outcome.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::InvalidData);
+        *lock(&self.intercepted) = is_intercepted.then_some((start, address));
+        outcome
+    }
+
+    async fn connect_and_ring(
+        &self,
+        sockets: Arc<dyn Sockets>,
+        device: Arc<Mutex<Gauge>>,
+        address: SocketAddr,
+    ) -> io::Result<()> {
+        let start = Instant::now();
         let wait = lock(&device).knock_wait(start, true);
         let mut stream = tokio::time::timeout(wait, sockets.connect(address)).await??;
         lock(&device).patience.note_answer(start.elapsed());
         let wait = lock(&device).patience.stretch(RING_WAIT, 2);
         let ((answer, is_answered), again) = (watch::channel(false), Arc::new(Notify::new()));
-        lock(&self.0).insert(address, Ring { again: again.clone(), is_answered });
-        // Any end is worth a dial. Writing again makes a host that has restarted end it.
+        lock(&self.open).insert(address, Ring { again: again.clone(), is_answered });
+        // Writing again makes a host that has restarted end it. So after a wait any end is worth a dial.
         let end = async {
+            let mut has_waited = false;
             while stream.write_all(&RING).await.is_ok() {
                 tokio::select! {
                     biased;
-                    _ = stream.read_u8() => break,
-                    () = again.notified() => {}
+                    first = stream.read_u8() => return has_waited || first.is_ok_and(|byte| byte == ALERT),
+                    () = again.notified() => has_waited = true,
                 }
             }
+            has_waited
         };
-        tokio::time::timeout(wait, end).await?;
+        if !tokio::time::timeout(wait, end).await? {
+            return Err(io::ErrorKind::InvalidData.into());
+        }
         answer.send_replace(true);
         Ok(())
     }

@@ -6,6 +6,7 @@
 
 mod limits;
 mod memory;
+mod portal;
 mod proxy;
 mod shaper;
 mod span;
@@ -31,6 +32,7 @@ use tokio::{
 
 use limits::Flow;
 pub use memory::{Host, MemoryNetwork, Power};
+use portal::Portal;
 pub use shaper::Direction;
 use shaper::Shaper;
 pub use span::{Span, ends};
@@ -48,10 +50,19 @@ struct State {
     passes_udp: [bool; 2],
     cuts_udp_flows: bool,
     loses_full_segments: bool,
+    packet_bytes_max: usize,
+    /// What a box on the way says to each connection, before it hangs up.
+    portal: Option<&'static [u8]>,
     proxy_rates: Option<[f64; 2]>,
     /// Where it was made, and when, for the trace of its packets.
     span: tracing::Span,
     made: Instant,
+}
+
+impl State {
+    fn offer(&mut self, flow: &Flow, direction: Direction, bytes: usize, now: Instant) -> Option<Instant> {
+        self.shaper.offer_in(flow, direction, bytes, now).filter(|_| bytes <= self.packet_bytes_max)
+    }
 }
 
 impl Link {
@@ -64,6 +75,8 @@ impl Link {
             passes_udp: [passes_udp; 2],
             cuts_udp_flows: false,
             loses_full_segments: false,
+            packet_bytes_max: usize::MAX,
+            portal: None,
             proxy_rates: None,
             span: tracing::Span::current(),
             made: Instant::now(),
@@ -108,6 +121,16 @@ impl Link {
     /// From now on loses each TCP segment of full size, under [`TcpModel::Linux`]. Neither end is told.
     pub fn lose_full_segments(&self) {
         self.state().loses_full_segments = true;
+    }
+
+    /// Loses each packet that is longer than this, as a weak signal does.
+    pub fn lose_packets_over(&self, bytes: usize) {
+        self.state().packet_bytes_max = bytes;
+    }
+
+    /// Has a box take each new TCP connection, answer its first bytes with these, and hang up. `None` takes the box away.
+    pub fn set_portal(&self, answer: Option<&'static [u8]>) {
+        self.state().portal = answer;
     }
 
     /// From now on blocks UDP, and has new connections go through a proxy that buffers. It passes each on at these rates,
@@ -161,7 +184,7 @@ impl Path {
             return Err(io::ErrorKind::NetworkDown.into());
         }
         let (now, _in_span) = (Instant::now(), state.span.clone().entered());
-        let arrival = state.shaper.offer_in(&self.flow, direction, bytes, now);
+        let arrival = state.offer(&self.flow, direction, bytes, now);
         tracing::trace!(
             "{:.3?} {direction:?} {bytes}, arrives {:.3?}",
             now - state.made,
@@ -184,7 +207,7 @@ impl Path {
                     return Err(io::ErrorKind::NetworkDown.into());
                 }
                 if state.shaper.has_room(direction, bytes, now) {
-                    return Ok(state.shaper.offer_in(&self.flow, direction, bytes, now));
+                    return Ok(state.offer(&self.flow, direction, bytes, now));
                 }
                 state.shaper.next_departure(direction)
             };
@@ -208,7 +231,9 @@ impl Sockets for Shaped {
     }
 
     fn connect(&self, guard: SocketAddr) -> Connecting {
-        let connecting = tcp::connect(self.link.new_flow(false), self.far.clone(), guard);
+        let portal = self.link.state().portal;
+        let far = portal.map_or_else(|| self.far.clone(), |answer| Arc::new(Portal(answer)));
+        let connecting = tcp::connect(self.link.new_flow(false), far, guard);
         let proxy_rates = self.link.state().proxy_rates;
         Box::pin(async move {
             let stream: Box<dyn ByteStream> = Box::new(connecting.await?);

@@ -248,21 +248,27 @@ impl Dialler {
             return None;
         }
         let is_first = self.last_at < inquiry.since && inquiry.cut_off_at(rtt).is_none();
+        let has_answered = cx.has_duty(hello.duty, key) && self.has_answered_since_try(inquiry, key, false);
+        // Only a fresh answer brings a dial, so knocks go on again once one could.
+        let knock_at =
+            Some(self.turn_at(need, key).max(self.affordable_at)).filter(|&at| has_answered && at > cx.now);
         self.search.is_decided =
-            is_first || cx.has_duty(hello.duty, key) && self.has_answered_since_try(inquiry, key, false);
-        let at = at.max(self.busy_until(inquiry, rtt));
+            is_first || knock_at.is_some() || has_answered && inquiry.has_just_answered(cx.now, key, rtt);
+        let other_dialled_at =
+            need.other_dialled_at.filter(|&at| at > self.last_at && need.suspect.is_none());
+        // A newer handshake has ended where the last did not, so the fault that they met is over.
+        let is_fault_over = other_dialled_at.is_some() && self.is_wary();
+        let at = if is_fault_over { cx.now } else { at }.max(self.busy_until(inquiry, rtt));
         if at > cx.now {
-            return Some(at);
+            return Some(knock_at.map_or(at, |knock_at| at.min(knock_at)));
         }
-        let sure_at = need
-            .other_dialled_at
-            .filter(|&at| at > self.last_at && need.suspect.is_none())
-            .map(|at| at + PATIENCE);
+        let sure_at = other_dialled_at.map(|at| at + PATIENCE);
         let is_sure = sure_at.is_some_and(|at| at <= cx.now);
         let (lacks_link, is_promising) = (need.lacks_link(), self.is_promising(inquiry, key));
         let is_likely = self.is_there(inquiry, key) || self.search.blind_dials == 0 && !need.is_link_down;
         let is_followers = self.keeps_pace(need, key) && is_likely;
         let promised_at = match cx.memory.last_dial {
+            _ if is_fault_over => cx.now,
             _ if is_followers => self.last_at + FOLLOWER_GAP_MAX,
             _ if is_sure => self.last_at + TRY_GAP_MAX,
             _ if !lacks_link => self.last_at + DOUBTFUL_GAP * if self.is_followers() { 1 } else { 5 },

@@ -419,7 +419,7 @@ impl Engine {
         self.work.network.report(duty)
     }
 
-    /// Rises as a slow dial gets on, and while a send guard is acknowledging a large request. That may be long before
+    /// Rises as a slow dial gets on, while the worker waits in a line, and while a send guard is acknowledging a large request. That may be long before
     /// there is a link to report, or anything is saved.
     pub fn steps(&self) -> u64 {
         self.work.network.steps.count

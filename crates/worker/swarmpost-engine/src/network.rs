@@ -183,6 +183,7 @@ impl Network {
             let is_wanted = self.obstacles.is_follower_waiting(now);
             self.out.extend(self.watch.want(is_wanted, link, &mut self.streams_made));
         }
+        self.steps.note_line(now, self.slots.turn_at(now).is_some());
         self.discretion.note_read_link(self.slots.is_read_link_near(now));
         for duty in Duty::GUARDS {
             if let Some(link) = self.slots.link_mut(duty) {
@@ -249,7 +250,7 @@ impl Network {
     pub(crate) fn next_timer(&self, now: Moment) -> Option<Moment> {
         let requests = |duty| self.requests[place(duty)].next_timer(self.slots.link(duty)?);
         let slots = self.slots.next_timer(now, self.owed()).filter(|_| self.has_outbox.is_some());
-        Duty::GUARDS.into_iter().filter_map(requests).chain(slots).min()
+        Duty::GUARDS.into_iter().filter_map(requests).chain(slots).chain(self.steps.next_at).min()
     }
 
     /// The link on which reads and drops can be asked for now.

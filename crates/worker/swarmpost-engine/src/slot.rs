@@ -39,7 +39,7 @@ pub(crate) struct GuardSlot {
     /// The start of the last silence that a follower's probe has gone into.
     probed_silence: Option<Moment>,
     has_dialled: bool,
-    /// When a link that had brought a member's reply was last heard.
+    /// When a link that had brought a member's reply was last heard, if somebody was waiting for more from it.
     served_at: Option<Moment>,
     /// After a dial that a false alarm caused, the next waits for the verdict.
     wary_until: Moment,
@@ -201,7 +201,7 @@ impl GuardSlot {
     }
 
     pub(crate) fn on_closed(&mut self, cx: &mut Context, id: LinkId, obstacle: &Obstacle) {
-        self.note_service();
+        self.note_service(self.served_at.is_some() || self.dialler.is_following);
         self.standby.take_if(|link| link.id == id);
         self.parked.forget(cx, id);
         if self.dialler.take(id).is_some() {
@@ -235,7 +235,7 @@ impl GuardSlot {
         let (now, owed) = (cx.now, setting.owed);
         self.timer = None;
         self.dialler.is_following = setting.is_following;
-        self.note_service();
+        self.note_service(setting.is_following || owed.anything);
         let trouble = self.link.as_ref().and_then(|link| {
             let is_unproved = owed.anything && self.inquiry.as_ref().is_some_and(|it| it.awaits_proof(link));
             let is_needed = self.duty == Duty::Read || setting.is_awaited || owed.anything;
@@ -277,9 +277,11 @@ impl GuardSlot {
         troubles.chain(self.timer).min()
     }
 
-    fn note_service(&mut self) {
-        self.served_at =
-            self.link.as_ref().filter(|link| link.has_answered).map(|it| it.heard_at).or(self.served_at);
+    /// An idle poller has had its turn, and must not stand in front of a follower.
+    fn note_service(&mut self, is_awaited: bool) {
+        if let Some(link) = self.link.as_ref().filter(|link| link.has_answered) {
+            self.served_at = is_awaited.then_some(link.heard_at);
+        }
     }
 
     fn watch_pulse(&mut self, cx: &mut Context, owed: Owed) {

@@ -237,7 +237,6 @@ impl GuardSlots {
         let (Some(online_at), now) = (self.online_at, cx.now) else { return };
         let [read, send] = &mut self.slots;
         let is_send_idle = !owed[place(Duty::Send)].anything;
-        // Until there is a map, one link is enough to ask for it.
         let has_map = cx.map_cache.map().is_some();
         // A message that is not under way may be waiting for a read.
         let is_sending_well =
@@ -253,8 +252,10 @@ impl GuardSlots {
             self.spare_link_at.get_or_insert(now + SLACK);
         }
         let can_spare = self.is_staying && !cx.memory.used_tcp && cx.budget.is_ample();
-        let send_at =
-            if has_outbox { Some(now) } else { self.spare_link_at.filter(|_| can_spare) }.filter(|_| has_map);
+        // Until there is a map, one link is enough to ask for it, unless that one waits in line.
+        let may_dial = has_map || read.turn_at(now).is_some();
+        let send_at = if has_outbox { Some(now) } else { self.spare_link_at.filter(|_| can_spare) };
+        let send_at = send_at.filter(|_| may_dial);
         // TCP cannot stay open in silence.
         let idle = send.link.as_ref().filter(|link| link.tcp && !has_outbox && is_send_idle);
         let idle_at = idle.map(|link| link.asked_at + HOLD);

@@ -2,7 +2,9 @@
 
 mod all_clear;
 mod catch_up;
+mod cut_members;
 mod dates;
+mod full_links;
 mod healing;
 mod liars;
 mod live;

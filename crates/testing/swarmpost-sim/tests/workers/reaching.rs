@@ -1,10 +1,13 @@
 //! Finding a guard, and keeping it.
 
 mod appointments;
+mod carrying;
+mod evidence;
 mod five_seconds;
 mod floods;
 mod hostile;
 mod laggards;
+mod lines;
 mod resuming;
 mod returns;
 mod sites;

@@ -236,7 +236,7 @@ impl Driver {
             // A middle's receipt, or word that this route has failed.
             News::Frame(frame) if frame.len() < least_frame_bytes(job) => return,
             News::Frame(frame) => {
-                network.note_carried(frame.len());
+                network.note_carried(now, if report.is_read { Duty::Read } else { Duty::Send }, frame.len());
                 job.is_late = false;
                 job.frames.push(frame);
                 if job.received() < job.onion.reply_bytes.into() {

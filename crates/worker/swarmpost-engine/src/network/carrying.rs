@@ -43,8 +43,10 @@ impl Network {
         self.open(now, Sealed { duty, onion, request }, false)
     }
 
-    /// So many bytes have come for other workers. They pay for dials, as the worker's own mail does.
-    pub(crate) fn note_carried(&mut self, bytes: usize) {
+    /// So many bytes have come for other workers. They show that the link works and pay for dials, as the worker's own mail
+    /// does.
+    pub(crate) fn note_carried(&mut self, now: Moment, duty: Duty, bytes: usize) {
+        self.slots.note_answer(now, duty);
         self.moved_bytes += bytes;
     }
 

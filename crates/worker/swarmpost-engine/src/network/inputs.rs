@@ -45,8 +45,6 @@ impl Network {
                     (Notice::InLine { wait_ms: 0 }, Some(Duty::Read)) => {
                         self.discretion.note_held_reads_leave(now, &mut self.random)
                     }
-                    // Each word shows that the line is alive, so a command waits its turn.
-                    (Notice::InLine { .. }, _) => self.steps.count += 1,
                     (Notice::Hampered(false), Some(duty)) => self.obstacles.renew(now, duty),
                     _ => {}
                 }
@@ -93,6 +91,7 @@ impl Network {
             Down::Reply { sealed, last, .. } => tracing::trace!(?stream, bytes = sealed.len(), last, "heard"),
             word => tracing::trace!(?stream, ?word, "heard"),
         }
+        self.steps.count += u64::from(down == Down::Delayed);
         if self.watch.has(stream) {
             if self.watch.hear(stream, &down) {
                 self.obstacles.renew(now, duty);

@@ -186,7 +186,12 @@ impl Sender {
             Failure::Declined(Refusal::Behind) if tx.outgoing().record_changed(&mailbox)? => Ok(()),
             // It says when to try again, and nothing of this mail.
             Failure::Declined(Refusal::Busy { .. }) => Ok(()),
-            Failure::Declined(Refusal::Elsewhere(_) | Refusal::Damaged) if !persistent => Ok(()),
+            // One member's word. The others may be serving.
+            Failure::Declined(Refusal::Elsewhere(_) | Refusal::Damaged | Refusal::NoQuorum)
+                if !persistent =>
+            {
+                Ok(())
+            }
             Failure::Declined(refusal) => {
                 tx.outgoing().mark_refused(&mailbox, &unsaved, &refusal)?;
                 self.narrow(tx, network, id)
