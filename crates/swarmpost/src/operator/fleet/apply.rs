@@ -37,6 +37,7 @@ pub async fn run(fleet: &Fleet, confirmed: bool, pace: &Pace) -> anyhow::Result<
         }
         bring_up(fleet, &mut plan).await?;
     }
+    plan.spare_found_nodes();
     let mut session = plan.session.take().expect("it has been made");
     record_sites(fleet, &plan).await?;
     admit(fleet, &mut session, plan.hosts.iter()).await?;
@@ -119,7 +120,21 @@ async fn bring_up(fleet: &Fleet, plan: &mut Plan<'_>) -> anyhow::Result<()> {
 
     fleet.announce("Starting nodes on", plan.needing(Need::Start));
     let stopped = plan.hosts.iter_mut().filter(|host| host.needs(Need::Start));
-    ssh.each(stopped, async |host| start(fleet, host, Need::Start, "start", &network).await).await.map(drop)
+    ssh.each(stopped, async |host| start_stopped(fleet, host, &network).await).await.map(drop)
+}
+
+/// On a host that has yet to get its turn, they start on the installed program, and restart with the others.
+async fn start_stopped(fleet: &Fleet, planned: &mut HostPlan<'_>, network: &str) -> anyhow::Result<()> {
+    if planned.awaits_turn() {
+        let started = start_with(fleet, planned, Need::Start, "", "start", network).await;
+        // Otherwise the installed program may be what has stopped them, and only the new one can mend that.
+        if started.is_ok() || planned.needing(Need::Start).all(|node| !node.has_network_file) {
+            let stopped = planned.nodes.iter_mut().filter(|node| node.need == Need::Start);
+            stopped.for_each(|node| node.need = Need::Restart);
+            return started;
+        }
+    }
+    start(fleet, planned, Need::Start, "start", network).await
 }
 
 /// Puts the program in place, and starts the host's nodes that have `need` with their new settings.
@@ -130,14 +145,31 @@ pub async fn start(
     how: &str,
     network: &str,
 ) -> anyhow::Result<()> {
-    let mut words = vec!["start".to_owned(), planned.program.checksum.clone(), how.to_owned()];
-    for node in planned.nodes.iter_mut().filter(|node| node.need == need) {
-        let is_new = std::mem::take(&mut node.has_new_settings);
-        words.extend([node.name.clone(), if is_new { node.config.to_toml() } else { String::new() }]);
+    let program = planned.program.clone();
+    start_with(fleet, planned, need, &program.checksum, how, network).await
+}
+
+/// With an empty `checksum`, the installed program stays.
+async fn start_with(
+    fleet: &Fleet,
+    planned: &mut HostPlan<'_>,
+    need: Need,
+    checksum: &str,
+    how: &str,
+    network: &str,
+) -> anyhow::Result<()> {
+    let mut words = Vec::from(["start", checksum, how].map(str::to_owned));
+    for node in planned.needing(need) {
+        words.extend([
+            node.name.clone(),
+            if node.has_new_settings { node.config.to_toml() } else { String::new() },
+        ]);
     }
     let input = if planned.needing(need).all(|node| node.has_network_file) { "" } else { network };
     let words = Vec::from_iter(words.iter().map(String::as_str));
-    planned.learn_cards(&fleet.ssh.call(planned.host, &words, input.as_bytes()).await?)
+    let said = fleet.ssh.call(planned.host, &words, input.as_bytes()).await?;
+    planned.nodes.iter_mut().filter(|node| node.need == need).for_each(|node| node.has_new_settings = false);
+    planned.learn_cards(&said)
 }
 
 async fn record_sites(fleet: &Fleet, plan: &Plan<'_>) -> anyhow::Result<()> {
@@ -157,7 +189,8 @@ pub async fn admit<'a>(
 ) -> anyhow::Result<()> {
     let mut by_duty = BTreeMap::<_, Vec<NodeCard>>::new();
     for planned in hosts {
-        for node in planned.nodes.iter().filter(|node| node.awaits_admission()) {
+        // One whose settings have yet to change is admitted after its restart, by the card that it makes then.
+        for node in planned.nodes.iter().filter(|node| node.awaits_admission() && !node.has_new_settings) {
             let duty = planned.host.work.duty().filter(|_| node.config.role == NodeRole::Relay);
             by_duty.entry(duty).or_default().extend(node.card.clone());
         }

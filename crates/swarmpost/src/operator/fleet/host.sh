@@ -11,10 +11,20 @@ modules=/etc/modules-load.d/swarmpost.conf
 nodes=/var/lib/swarmpost
 
 fail() { echo "$*" >&2; exit 1; }
+# What an interrupted command began here may still be running. Input is read first, since a lost link holds that up for hours.
+lock() { exec 9>/run/swarmpost-fleet.lock && flock 9; }
 checksum() { sha256sum <"$1" | cut -c -64; }
 # A node can put anything in its folder, so root neither reads nor writes there.
 as_node() { setpriv --reuid swarmpost --regid swarmpost --clear-groups "$@"; }
-encoded() { [ ! -e "$1" ] || as_node base64 -w 0 "$1"; }
+# FOLDER. One on a data disk that has outlived its system, or from a backup, may be another user's until `prepare`.
+is_foreign() { [ ! -L "$1" ] && [ "$(stat -c %U "$1")" != swarmpost ]; }
+as_owner() {
+    if is_foreign "$1"; then owner=$(stat -c %u "$1"); else owner=swarmpost; fi
+    shift
+    setpriv --reuid "$owner" --regid 65534 --clear-groups "$@"
+}
+holds_node() { [ -s "$1/node.toml" ] || [ -s "$1/card" ]; }
+encoded() { [ ! -e "$1" ] || as_owner "${1%/*}" base64 -w 0 "$1"; }
 writer='cat >"$0.new" && sync "$0.new" && mv "$0.new" "$0" && sync "${0%/*}"'
 write() { mkdir -p "${1%/*}" && sh -c "$writer" "$1"; }
 write_as_node() { as_node sh -c "$writer" "$1"; }
@@ -32,20 +42,27 @@ program_of() {
 list_nodes() {
     for folder in "$nodes"/*; do
         name=${folder##*/}
-        [ -s "$folder/node.toml" ] || continue
+        holds_node "$folder" || continue
         case $name in *[!A-Za-z0-9_.-]*) fail "$folder has a name that a unit cannot have; move it" ;; esac
         settings=$(encoded "$folder/node.toml")
         card=$(encoded "$folder/card")
-        network=$(as_node sh -c 'tr -d "\0" <"$0"' "$folder/network.toml" 2>/dev/null | sed -n 's/^salt = "\([0-9a-f]*\)".*/\1/p')
+        network=$(as_owner "$folder" sh -c 'tr -d "\0" <"$0"' "$folder/network.toml" 2>/dev/null | sed -n 's/^salt = "\([0-9a-f]*\)".*/\1/p')
         state=$(systemctl show --property MainPID,UnitFileState "swarmpost@$name")
         runs=$(program_of "$(echo "$state" | sed -n 's/^MainPID=//p')") || fail "cannot tell which program the node in $folder runs"
         echo "swarmpost node,$name,$settings,$card,$network,$runs,$(echo "$state" | sed -n 's/^UnitFileState=//p')"
     done
 }
 
+foreign_folders() {
+    for folder in "$nodes"/*; do
+        if holds_node "$folder" && is_foreign "$folder"; then echo "$folder"; fi
+    done
+}
+
 survey() {
+    lock
     [ -d /run/systemd/system ] || fail "it does not run systemd"
-    [ ! -f "$unit" ] || echo "swarmpost unit,$(base64 -w 0 "$unit")"
+    [ ! -f "$unit" ] || [ -n "$(foreign_folders)" ] || echo "swarmpost unit,$(base64 -w 0 "$unit")"
     for file in "$staged"*; do
         [ ! -f "$file" ] || echo "swarmpost staged,${file#"$staged"}"
     done
@@ -63,20 +80,25 @@ survey() {
 # CHECKSUM RELEASE, and the program as input. It waits beside the installed one until `start`.
 stage() {
     rm -f "$staged"*
-    cat >"${staged}part"
-    [ "$(checksum "${staged}part")" = "$1" ] || fail "the program was damaged on its way"
-    chmod 755 "${staged}part"
-    release="$("${staged}part" --version), level $(level "${staged}part")" || fail "the program does not run here"
+    part=${staged}part-$$
+    cat >"$part"
+    lock
+    [ "$(checksum "$part")" = "$1" ] || fail "the program was damaged on its way"
+    chmod 755 "$part"
+    release="$("$part" --version), level $(level "$part")" || fail "the program does not run here"
     [ "$release" = "$2" ] || fail "the program is $release, and this command is $2"
-    sync "${staged}part"
-    mv "${staged}part" "$staged$1"
+    sync "$part"
+    mv "$part" "$staged$1"
 }
 
 # UNIT MODULES. The unit comes last, since `survey` takes it to mean that the rest is done.
 prepare() {
+    lock
     getent passwd swarmpost >/dev/null ||
         useradd --system --user-group --home-dir "$nodes" --shell /usr/sbin/nologin swarmpost
     mkdir -p "$nodes"
+    # It follows no link, and changes the folder itself last.
+    foreign_folders | xargs -r -d '\n' chown -R -h swarmpost:
     printf %s "$2" | write "$modules"
     # A container cannot load modules. Its relays then only send more slowly over TCP.
     modprobe tcp_bbr 2>/dev/null || :
@@ -86,6 +108,7 @@ prepare() {
 
 # CHECKSUM, then NAME SETTINGS for each node. Keys are made here, and only the cards leave.
 create() {
+    lock
     maker=$staged$1
     [ -f "$maker" ] || maker=$program
     shift
@@ -100,9 +123,10 @@ create() {
 }
 
 # CHECKSUM HOW, then NAME SETTINGS for each node, and perhaps the network file as input. Empty settings are left as they are.
-# HOW is start, restart, or "restart --no-block".
+# HOW is start, restart, or "restart --no-block". With an empty CHECKSUM the installed program stays.
 start() {
     network=$(cat && echo .)
+    lock
     if [ -f "$staged$1" ]; then
         mv "$staged$1" "$program"
         sync "${program%/*}"
@@ -140,6 +164,7 @@ end_of_input='# end'
 
 # NAME... The folders stay.
 disable() {
+    lock
     for name; do
         systemctl --quiet disable --now "swarmpost@$name"
     done
@@ -148,7 +173,6 @@ disable() {
 # NAME. Only `fleet backup` asks, and only for a directory node's.
 key() { echo "swarmpost key,$(encoded "$nodes/$1/node.key")"; }
 
-# What an interrupted command began here may still be running.
-exec 9>/run/swarmpost-fleet.lock
-flock 9
+# The login may have printed something with no line end.
+echo
 "$@"

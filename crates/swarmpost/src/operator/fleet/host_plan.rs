@@ -64,6 +64,7 @@ impl<'a> HostPlan<'a> {
         let mut plan = Self { host, program, survey, nodes: Vec::new(), leftovers: Vec::new() };
         let mut ports =
             BTreeSet::from_iter(plan.survey.nodes.iter().map(|found| found.config.address.port()));
+        ports.extend(plan.survey.nodes.iter().flat_map(|found| bound(&found.config)).map(|it| it.port()));
         let listed = roster.nodes.values().map(|record| record.contact.address);
         ports.extend(listed.filter(|address| address.ip() == host.address).map(|address| address.port()));
         for role in [NodeRole::Storage, NodeRole::Relay, NodeRole::Directory] {
@@ -112,17 +113,22 @@ impl<'a> HostPlan<'a> {
     }
 
     fn check_ports(&self) -> Result<(), String> {
-        let bound =
-            |config: &Config| [config.listen.unwrap_or(config.address)].into_iter().chain(config.metrics);
         let own = Vec::from_iter(self.survey.nodes.iter().flat_map(|found| bound(&found.config)));
         let is_taken = |wanted: &SocketAddr| {
-            let overlaps =
-                |ip: IpAddr| ip == wanted.ip() || ip.is_unspecified() || wanted.ip().is_unspecified();
             let mut others = self.survey.sockets.iter().filter(|socket| !own.contains(socket));
-            others.any(|socket| socket.port() == wanted.port() && overlaps(socket.ip()))
+            others.any(|socket| overlap(socket, wanted))
         };
-        let wanted = self.nodes.iter().flat_map(|node| bound(&node.config));
-        match wanted.filter(|wanted| !own.contains(wanted)).find(is_taken) {
+        let wanted = Vec::from_iter(self.nodes.iter().flat_map(|node| bound(&node.config)));
+        if let Some(shared) =
+            wanted.iter().find(|one| wanted.iter().filter(|other| overlap(one, other)).count() > 1)
+        {
+            return Err(format!(
+                "port {} on {} would be used twice, by its nodes and their metrics. Give the line another `port`",
+                shared.port(),
+                self.host.name
+            ));
+        }
+        match wanted.into_iter().filter(|wanted| !own.contains(wanted)).find(is_taken) {
             Some(taken) => Err(format!(
                 "another program on {} listens on port {}. Give the line another `port`",
                 self.host.name,
@@ -134,6 +140,19 @@ impl<'a> HostPlan<'a> {
 
     pub fn lacks_program(&self) -> bool {
         ![&self.survey.installed, &self.survey.staged].contains(&&Some(self.program.checksum.clone()))
+    }
+
+    /// Whether nodes are running here that must not get the new program before their turn.
+    pub fn awaits_turn(&self) -> bool {
+        self.needs(Need::Restart)
+            && self.survey.installed.as_ref().is_some_and(|sum| *sum != self.program.checksum)
+    }
+
+    /// Whether a node here runs another level, or would if it were started.
+    pub fn has_other_level(&self) -> bool {
+        let is_installed = self.survey.release.as_ref().is_some_and(|it| it.level != Release::own().level);
+        let has_run = |node: &Node| node.has_network_file || node.record.is_some() && node.card.is_some();
+        self.needs(Need::NewLevel) || is_installed && self.nodes.iter().any(has_run)
     }
 
     pub fn lacks_unit(&self) -> bool {
@@ -162,10 +181,12 @@ impl<'a> HostPlan<'a> {
     }
 
     fn keep(&mut self, found: Found, config: Config, record: Option<(NodeId, NodeRecord)>, is_leaving: bool) {
-        // The roster has a host's site, and a restart is too much for a note of it.
         let mut before = found.config.clone();
-        before.site.clone_from(&config.site);
-        let has_new_settings = config != before;
+        // The roster has a host's site. It matters here only for a card that the roster has yet to take.
+        if is_admitted(found.card.as_ref(), record.as_ref()) {
+            before.site.clone_from(&config.site);
+        }
+        let has_new_settings = config != before || !found.has_settings && !is_leaving;
         let is_current =
             found.runs == Runs::Installed && self.survey.installed.as_ref() == Some(&self.program.checksum);
         let need = match self.survey.level_of(&found) {
@@ -225,8 +246,7 @@ impl Node {
 
     /// Whether the roster lacks it, or has only an earlier card of it.
     pub fn awaits_admission(&self) -> bool {
-        let serials = self.card.as_ref().zip(self.record.as_ref());
-        !self.is_leaving && serials.is_none_or(|(card, (_, record))| record.serial < card.serial)
+        !self.is_leaving && !is_admitted(self.card.as_ref(), self.record.as_ref())
     }
 }
 
@@ -234,6 +254,20 @@ impl Found {
     pub fn key(&self) -> Option<PublicKey> {
         self.card.as_ref().map(|card| card.contact.key)
     }
+}
+
+fn is_admitted(card: Option<&NodeCard>, record: Option<&(NodeId, NodeRecord)>) -> bool {
+    card.zip(record).is_some_and(|(card, (_, record))| record.serial >= card.serial)
+}
+
+/// Where a node listens.
+fn bound(config: &Config) -> impl Iterator<Item = SocketAddr> + use<> {
+    [config.listen.unwrap_or(config.address)].into_iter().chain(config.metrics)
+}
+
+fn overlap(one: &SocketAddr, other: &SocketAddr) -> bool {
+    one.port() == other.port()
+        && (one.ip() == other.ip() || one.ip().is_unspecified() || other.ip().is_unspecified())
 }
 
 /// A folder that was restored from a backup has no card yet, and is known by its address.
@@ -284,7 +318,11 @@ fn settings(host: &Host, mut config: Config, ports: &mut BTreeSet<u16>) -> Resul
             |old: SocketAddr| if old.port() == before.port() { SocketAddr::new(old.ip(), port) } else { old };
         config.listen = config.listen.map(follow).map(with_port);
         config.public_address = config.public_address.map(follow).map(with_port);
-        config.metrics = config.metrics.map(follow);
+        config.more_addresses = config.more_addresses.into_iter().map(with_port).collect();
+        config.metrics = config.metrics.map(follow).map(|old| match old.port().checked_sub(PORTS) {
+            Some(below) if below == before.port() => SocketAddr::new(old.ip(), port.saturating_add(PORTS)),
+            _ => old,
+        });
     }
     let public = host.public.filter(|_| config.role == NodeRole::Relay);
     if let Some(public) =
@@ -304,6 +342,9 @@ fn settings(host: &Host, mut config: Config, ports: &mut BTreeSet<u16>) -> Resul
         Some(false) => config.metrics = None,
         _ => {}
     }
+    ports.extend(config.metrics.map(|metrics| metrics.port()));
+    let unusable = |error| format!("a node on {} could not use its new settings: {error:#}", host.name);
+    Config::parse(&config.to_toml()).map_err(unusable)?;
     Ok(config)
 }
 

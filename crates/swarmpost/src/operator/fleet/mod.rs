@@ -12,6 +12,8 @@ mod preview;
 mod program;
 mod ssh;
 mod survey;
+#[cfg(test)]
+mod tests;
 mod upgrade;
 
 use std::num::NonZeroUsize;

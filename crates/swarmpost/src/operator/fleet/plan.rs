@@ -11,13 +11,13 @@ use swarmpost_local::Operator;
 use swarmpost_map::{NodeRole, NodeState, Roster};
 
 use super::Fleet;
-use super::host_plan::{HostPlan, Need};
+use super::host_plan::{HostPlan, Need, Node};
 use super::inventory::{Host, Work};
 use super::program::{Program, Release};
 use super::survey::{NODES_FOLDER, Survey};
 use crate::exit::Exit;
 use crate::operator::session::Session;
-use crate::operator::{cards, going_back, overview};
+use crate::operator::{cards, going_back, overview, words};
 
 pub struct Plan<'a> {
     /// But for those that are skipped.
@@ -87,19 +87,13 @@ impl<'a> Plan<'a> {
             plan.hosts.push(checked.map_err(|reason| fleet.inventory.refuse(host, reason))?);
         }
         plan.find_leavers(fleet)?;
+        plan.check_none_is_stranded()?;
         Ok(plan)
     }
 
-    /// Whether this would be the first host to leave the network's present level.
-    pub fn begins_new_level(&self) -> bool {
-        let own = Some(Release::own().level);
-        let levels = self.hosts.iter().flat_map(|HostPlan { survey, .. }| {
-            let installed = survey.release.as_ref().map(|release| release.level);
-            let started = survey.nodes.iter().filter(|node| node.network.is_some());
-            started.filter_map(move |node| survey.level_of(node).or(installed))
-        });
-        let levels = BTreeSet::from_iter(levels);
-        !levels.is_empty() && levels.iter().all(|level| Some(*level) != own)
+    /// Whether any node would leave its level. That others have left it shows nothing, since they may be a trial.
+    pub fn changes_level(&self) -> bool {
+        self.hosts.iter().any(HostPlan::has_other_level)
     }
 
     /// The latest release on any host, if it is later than this one.
@@ -235,6 +229,34 @@ impl<'a> Plan<'a> {
             }
             _ => Ok(()),
         }
+    }
+
+    /// A node that no line leads to would stay at the old level, where it can neither hand its mail over nor report.
+    fn check_none_is_stranded(&self) -> anyhow::Result<()> {
+        let is_stranded = |leaver: &&Leaver| {
+            let mut records = self.hosts.iter().flat_map(|host| &host.nodes).flat_map(|node| &node.record);
+            self.roster.nodes[&leaver.node].state != NodeState::Lost
+                && records.all(|(id, _)| *id != leaver.node)
+        };
+        let stranded = self.leavers.iter().filter(is_stranded);
+        let stranded = Vec::from_iter(stranded.map(|leaver| format!("{} on {}", leaver.node, leaver.host)));
+        if stranded.is_empty() || self.status.is_some() || !self.changes_level() {
+            return Ok(());
+        }
+        Err(Exit::Refused.because(format!(
+            "this upgrade to a new level would leave {} at the old one, unable to hand mail over. Put each host's \
+             line back, upgrade, and remove the hosts afterwards. Leave one that is gone out with --skip HOST.",
+            words::some(&stranded)
+        )))
+    }
+
+    /// A folder that had no card may turn out to hold the key of a node that was to be retired.
+    pub fn spare_found_nodes(&mut self) {
+        let staying = self.hosts.iter().flat_map(|host| &host.nodes).filter(|node| !node.is_leaving);
+        let keys = BTreeSet::from_iter(staying.filter_map(Node::key));
+        self.leavers.retain(|leaver| {
+            leaver.has_begun || !keys.contains(&self.roster.nodes[&leaver.node].contact.key)
+        });
     }
 
     fn find_leavers(&mut self, fleet: &Fleet) -> anyhow::Result<()> {

@@ -72,10 +72,10 @@ impl Plan<'_> {
                 host.line, host.site
             ));
         }
-        if self.begins_new_level() {
+        if self.changes_level() {
             warnings.push(format!(
-                "This is a new level of the protocol: {}. Every node restarts at once, and workers' devices are \
-                 refused until they are updated. Follow the changelog's steps first.",
+                "This is a new level of the protocol: {}. Every node of the old level restarts at once, and workers' \
+                 devices are refused until they are updated. Follow the changelog's steps first.",
                 Release::own()
             ));
         }

@@ -1,6 +1,7 @@
 //! What is on a host now. No command remembers what it did, so each begins with this.
 
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
+use std::path::PathBuf;
 
 use anyhow::{Context, bail};
 use data_encoding::BASE64;
@@ -33,7 +34,9 @@ pub struct Survey {
 #[derive(Clone)]
 pub struct Found {
     pub name: String,
+    /// If `node.toml` is lost, as much as its card tells.
     pub config: Config,
+    pub has_settings: bool,
     /// `None` if its making was interrupted.
     pub card: Option<NodeCard>,
     /// The salt in its network file, in hexadecimal.
@@ -71,11 +74,19 @@ impl Survey {
                         (Some(checksum.to_owned()), Release::parse(version, level))
                 }
                 ["node", name, settings, card, network, runs, state] if is_plain(name) => {
+                    let card: Option<NodeCard> = text(card).and_then(|card| card.parse().ok());
+                    let config = match &card {
+                        Some(card) if settings.is_empty() => {
+                            Config::new(PathBuf::new(), card.role, card.host.clone(), card.contact.address)
+                        }
+                        _ => Config::parse(&text(settings).unwrap_or_default())
+                            .with_context(|| format!("{NODES_FOLDER}/{name}/node.toml is not usable"))?,
+                    };
                     survey.nodes.push(Found {
                         name: name.to_owned(),
-                        config: Config::parse(&text(settings).unwrap_or_default())
-                            .with_context(|| format!("{NODES_FOLDER}/{name}/node.toml is not usable"))?,
-                        card: text(card).and_then(|card| card.parse().ok()),
+                        config,
+                        has_settings: !settings.is_empty(),
+                        card,
                         network: (!network.is_empty()).then(|| network.to_owned()),
                         runs: match runs {
                             "nothing" => Runs::Nothing,

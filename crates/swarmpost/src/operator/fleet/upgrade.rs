@@ -26,12 +26,15 @@ pub async fn restart_in_turn(
     pace: &Pace,
 ) -> anyhow::Result<()> {
     // One host goes first, so that a program which does not work costs no more than that.
-    let mut hosts_max = 1;
+    let (mut hosts_max, mut last_turn) = (1, BTreeSet::new());
     while plan.needing(Need::Restart).next().is_some() {
         let next = async |session: &mut Session, status: &Status| {
             let is_urgent = |host: &&HostPlan<'_>| needs_restart_to_mend(host, status, plan.status.as_ref());
             if let Ok(batch) = batch(status, plan.needing(Need::Restart).filter(is_urgent), hosts_max) {
                 return Ok(Ok(batch));
+            }
+            if let Some(host) = lost_at_its_address(plan, status, &last_turn) {
+                return Ok(Ok(BTreeSet::from([host.host.line])));
             }
             let objection = objection(session, status, plan, pace).await?;
             Ok(objection.map_or_else(|| batch(status, plan.needing(Need::Restart), hosts_max), Err))
@@ -48,7 +51,7 @@ pub async fn restart_in_turn(
         };
         fleet.ssh.each(plan.hosts.iter_mut().filter(|host| is_due(host)), restart).await?;
         apply::admit(fleet, session, plan.hosts.iter().filter(|host| is_due(host))).await?;
-        hosts_max = usize::MAX;
+        (hosts_max, last_turn) = (usize::MAX, lines);
         if plan.needing(Need::Restart).next().is_none() {
             let is_well = async |session: &mut Session, status: &Status| {
                 Ok(objection(session, status, plan, pace).await?.map_or(Ok(()), Err))
@@ -65,12 +68,30 @@ pub async fn restart_in_turn(
 /// since the `first` status is no such case, or a bad program could spread through its victims.
 fn needs_restart_to_mend(host: &HostPlan<'_>, now: &Status, first: Option<&Status>) -> bool {
     let due = host.needing(Need::Restart);
+    let is_all_out = |status| ids(status, due.clone()).iter().all(|&node| is_out(status, node));
+    has_left_its_address(host, now) || is_all_out(now) && first.is_some_and(is_all_out)
+}
+
+fn has_left_its_address(host: &HostPlan<'_>, status: &Status) -> bool {
     let has_moved = |node: &&Node| {
         node.record.as_ref().is_some_and(|(_, record)| record.contact.address != node.config.address)
     };
-    let is_all_out = |status| ids(status, due.clone()).iter().all(|&node| is_out(status, node));
-    ids(now, due.clone().filter(has_moved)).iter().any(|&node| is_out(now, node))
-        || is_all_out(now) && first.is_some_and(is_all_out)
+    ids(status, host.needing(Need::Restart).filter(has_moved)).iter().any(|&node| is_out(status, node))
+}
+
+/// A host that nobody can dial until it restarts. If too many are so, the directory never gives any of them leave to stop.
+///
+/// They go one at a time, each once the hosts of the last turn can be dialled.
+fn lost_at_its_address<'a>(
+    plan: &'a Plan<'a>,
+    status: &Status,
+    last_turn: &BTreeSet<usize>,
+) -> Option<&'a HostPlan<'a>> {
+    let last =
+        plan.hosts.iter().filter(|host| last_turn.contains(&host.host.line)).flat_map(|host| &host.nodes);
+    let is_back = |&node: &NodeId| status.node(node).is_some_and(|node| node.up && !node.undiallable);
+    let may_go = ids(status, last.filter(|node| !node.is_leaving)).iter().all(is_back);
+    plan.needing(Need::Restart).find(|host| may_go && has_left_its_address(host, status))
 }
 
 /// The lines of those of `hosts` that may stop together, in the site of the first.
@@ -88,7 +109,10 @@ fn batch<'a>(
         let with_it = [stopping.clone(), ids(status, planned.needing(Need::Restart))].concat();
         match status.why_not_stop(&with_it) {
             Some(why) => refusal = format!("{} may not stop, since {why}", host.name),
-            None => (_, stopping) = (lines.insert(host.line), with_it),
+            None => {
+                lines.insert(host.line);
+                stopping = with_it;
+            }
         }
     }
     if lines.is_empty() { Err(refusal) } else { Ok(lines) }
