@@ -10,7 +10,10 @@ import json
 import os
 import random
 import resource
+import select
 import shutil
+import socket
+import struct
 import subprocess
 import threading
 import time
@@ -39,7 +42,18 @@ from cluster import (
 from far_link import SlowLink
 
 FAULTS = "kill,kill,term,pause,pause,reboot,cut,cut,partition,lossy,disk,disk,relay,relay,directory,below_three,power_cut,grow,shrink,lose,damage,damage,index,full,full,errors,errors,slow,files,blackout,hang,one_full,clone,directory_disk"
-ALONE = ("below_three", "loss", "restore", "rolling", "two_any")
+ALONE = (
+    "below_three",
+    "loss",
+    "restore",
+    "rolling",
+    "two_any",
+    "move_all",
+    "move_few",
+    "restore_files",
+    "burn",
+    "long_outage",
+)
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("folder", type=Path)
 parser.add_argument("--seed", type=int, default=1)
@@ -58,7 +72,7 @@ parser.add_argument("--copy-pace", type=int, default=3_000_000)
 parser.add_argument(
     "--also",
     default="",
-    help="stale: disks from before a loss may come back; wreck: one damaged disk survives it; moving: backups are from mid-move; shaky: members fail while a loss is accepted",
+    help="naps: whole devices stand still; stale: disks from before a loss may come back; wreck: one damaged disk survives it; moving: backups are from mid-move; shaky: members fail while a loss is accepted",
 )
 parser.add_argument("--long", type=float, nargs="*", default=[], help="further lengths of a fault, in seconds")
 parser.add_argument("--expect-nodes", type=int, default=24, help="480 gives the default 960 shards")
@@ -115,6 +129,36 @@ def brief(line, at):
     return {**{key: value for key, value in line.items() if value is not None and value is not False}, "at": at}
 
 
+class Pipe:
+    """A command's output. Any thread may take what has been written, so a starved reader dates no line too late.
+    `noticed` is when the command's own thread got to the line."""
+
+    def __init__(self, out):
+        self.outlet, self.inlet = os.pipe()
+        os.set_blocking(self.outlet, False)
+        self.out, self.lock, self.rest, self.lines, self.is_over = out, threading.Lock(), b"", [], False
+
+    def drain(self):
+        with self.lock, suppress(BlockingIOError):
+            while not self.is_over:
+                more = os.read(self.outlet, 1 << 16)
+                *whole, self.rest = (self.rest + more).split(b"\n")
+                self.lines += [(line + b"\n", now()) for line in whole]
+                if not more:
+                    self.lines += [(self.rest, now())] * bool(self.rest)
+                    self.is_over = True
+
+    def read_all(self):
+        poll = select.poll()
+        poll.register(self.outlet, select.POLLIN)
+        while not self.is_over or len(self.out) < len(self.lines):
+            poll.poll(50)
+            self.drain()
+            for line, at in self.lines[len(self.out) :]:
+                self.out.append({**brief(line, at), **({"noticed": now()} if now() - at > 0.2 else {})})
+        os.close(self.outlet)
+
+
 class Letter:
     def __init__(self, draw, to, label=None, small=False):
         self.to, self.tag, self.saved, self.cancelled = to, f"m{next(labels)}", False, False
@@ -160,14 +204,15 @@ class Device:
             drops,
             low_data,
         )
-        self.home, self.link = ROOT / "homes" / self.name, link
+        self.home, self.link, self.awake = ROOT / "homes" / self.name, link, threading.Event()
+        self.awake.set()
         self.machine = machine or (new_machine() if link else ROUTER)
         if link:
             self.machine.limit(link)
         draw, self.env = random.Random(f"{options.seed} {self.name} far"), None
         if not link and habit != "restored" and draw.random() < options.far:
             self.env, link = {**os.environ, **SlowLink(draw.choice([0.05, 0.15, 0.3]), 1_000_000).env}, 1_000_000
-        self.rows, self.mine, self.running = [], {}, set()
+        self.rows, self.mine, self.running, self.pipes = [], {}, set(), set()
         made = self("restore" if person.phrase else "init", "--invite", cluster.invite, stdin=person.phrase)
         assert made["code"] == 0, made
         if not person.phrase:
@@ -196,14 +241,18 @@ class Device:
 
     def __call__(self, *words, stdin="", end=None, keep=True, **about):
         """Runs one command. `end` is (seconds, signal), for one that is interrupted."""
+        self.awake.wait()
         words, began, out, err, ended_by = list(map(str, words)), now(), [], [], []
+        pipe = Pipe(out)
+        self.pipes.add(pipe)
         process = subprocess.Popen(
             [*self.machine.enter, PROGRAM, "--json", "--home", self.home, *words],
             stdin=subprocess.PIPE,
-            stdout=subprocess.PIPE,
+            stdout=pipe.inlet,
             stderr=subprocess.PIPE,
             env=self.env,
         )
+        os.close(pipe.inlet)
         done = threading.Event()
         self.running.add(process)
 
@@ -230,14 +279,17 @@ class Device:
         helpers = [threading.Thread(target=work) for work in (interrupt, errors)]
         for helper in helpers:
             helper.start()
-        for line in process.stdout:
-            out.append(brief(line, now()))
-        code, ended = process.wait(), now()
+        pipe.read_all()
+        code = process.wait()
+        self.pipes.discard(pipe)
+        if words[0] == "fetch":  # What another fetch has printed by now must not be dated later.
+            [other.drain() for other in list(self.pipes)]
+        ended = now()
         done.set()
         self.running.discard(process)
         for helper in helpers:
             helper.join()
-        process.stdout.close(), process.stderr.close()
+        process.stderr.close()
         result = dict(
             n=next(commands),
             device=self.name,
@@ -412,8 +464,28 @@ class Device:
             process.send_signal(SIGCONT)
             record("link", device=self.name, what="frozen", t0=began, t1=now())
 
+    def nap(self, draw):
+        """The whole device stands still, at a moment when a command runs."""
+        while not self.running and not stopping.wait(0.01):
+            pass
+        time.sleep(draw.uniform(0, 0.1))
+        self.awake.clear()
+        began, stopped = now(), [process.pid for process in list(self.running)]
+        with socket.socket(socket.AF_UNIX) as line:
+            if not line.connect_ex(str(self.home / "owner.socket")):
+                stopped.append(struct.unpack("3i", line.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12))[0])
+        for how in SIGSTOP, SIGCONT:
+            for process in stopped:
+                with suppress(ProcessLookupError):
+                    os.kill(process, how)
+            time.sleep(draw.choice([2, 5, 10, 15]) * (how == SIGSTOP))
+        self.awake.set()
+        record("link", device=self.name, what="frozen", t0=began, t1=now())
+
     def begin(self):
         draw = random.Random(f"{options.seed} {self.name}")
+        if "naps" in options.also:
+            repeat(f"{self.name} naps", 10, self.nap)
         gap = draw.choice([0.6, 1, 2, 4]) / options.pace
         if self.habit != "away":
             repeat(f"{self.name} acts", gap, self.act)
@@ -1539,9 +1611,14 @@ def main():
     record("end")
 
 
-try:
-    main()
-except BaseException:
-    traceback.print_exc()
-    os._exit(2)
-os._exit(0)
+def run(main):
+    try:
+        main()
+    except BaseException:
+        traceback.print_exc()
+        os._exit(2)
+    os._exit(0)
+
+
+if __name__ == "__main__":
+    run(main)
