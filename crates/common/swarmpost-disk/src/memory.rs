@@ -30,6 +30,7 @@ struct Device {
     /// Whether every read, change and sync fails.
     is_failing: bool,
     reads: u64,
+    fsyncs: u64,
 }
 
 #[derive(Clone, Default)]
@@ -78,6 +79,11 @@ impl MemoryDisk {
     /// How many reads it has been asked for.
     pub fn read_count(&self) -> u64 {
         self.lock().reads
+    }
+
+    /// How many fsyncs a [`crate::RealDisk`] would have made for it.
+    pub fn fsync_count(&self) -> u64 {
+        self.lock().fsyncs
     }
 
     /// This disk, as logic takes it.
@@ -254,7 +260,8 @@ impl Disk for MemoryDisk {
     fn list(&self, folder: &str) -> io::Result<Vec<String>> {
         let prefix = if folder.is_empty() { String::new() } else { format!("{folder}/") };
         let device = self.lock();
-        let inside = device.tree.names.keys().filter_map(|path| path.strip_prefix(&prefix));
+        let inside =
+            device.tree.names.range(prefix.clone()..).map_while(|(path, _)| path.strip_prefix(&prefix));
         let mut names: Vec<String> =
             inside.filter_map(|rest| rest.split('/').next()).map(Into::into).collect();
         names.sort();
@@ -282,6 +289,8 @@ impl Disk for MemoryDisk {
         let mut device = self.lock();
         device.count_change()?;
         device.count_sync()?;
+        // One more for each folder above it.
+        device.fsyncs += folder.split_terminator('/').count() as u64;
         let tree = &mut device.tree;
         for change in tree.unsynced_names.extract_if(.., |change| change.is_in(folder)) {
             change.apply(&mut tree.durable_names);
@@ -322,6 +331,7 @@ impl Device {
     }
 
     fn count_sync(&mut self) -> io::Result<()> {
+        self.fsyncs += 1;
         if self.syncs_to_fail == 0 {
             return Ok(());
         }

@@ -82,23 +82,18 @@ impl Epochs {
         is_news
     }
 
-    /// Whether a log that has `expired` so far still takes mail that epoch `lost_in` lacked.
-    ///
-    /// The log remembers what has come back and expired, unless a later loss took that memory too. A sender repeats mail that
-    /// `may_be_unsaved` as any other, so such mail is taken only until the first from after its loss has expired.
-    pub fn takes_hand_over(&self, lost_in: EpochName, may_be_unsaved: bool, expired: u64) -> bool {
-        let Some(place) = self.listed.iter().position(|epoch| epoch.name == lost_in) else { return false };
-        let may_revive = |place: usize| {
-            let (epoch, later) = (&self.listed[place], &self.listed[place + 1..]);
-            if may_be_unsaved {
-                return has_expired(epoch.kept.index() + 1, later, expired);
-            }
-            let first_back = epoch.start.map_or(Some(epoch.kept.index() + 1), |start| start.first_back);
-            let forgetful =
-                later.iter().rposition(|it| it.start.is_some_and(|start| it.kept.index() < start.expired));
-            first_back.zip(forgetful).is_some_and(|(index, last)| has_expired(index, &later[..=last], 0))
-        };
-        !(place..self.listed.len()).any(may_revive)
+    /// Whether anything worse than a reboot is known to have happened, as epoch `lost_in` began or since.
+    pub fn has_loss_from(&self, lost_in: EpochName) -> bool {
+        let mut since = self.listed.iter().skip_while(|epoch| epoch.name != lost_in).peekable();
+        // Only a loss makes a shard forget so recent an epoch.
+        since.peek().is_none() || since.any(|epoch| epoch.loss.is_some())
+    }
+
+    /// Whether any mail from epoch `lost_in` or a later one has expired, in a log that has `expired` so far.
+    pub fn has_expired_from(&self, lost_in: EpochName, expired: u64) -> bool {
+        let first = self.listed.iter().position(|epoch| epoch.name == lost_in).unwrap_or(self.listed.len());
+        (first..self.listed.len())
+            .any(|place| has_expired(self.listed[place].kept.index() + 1, &self.listed[place + 1..], expired))
     }
 
     /// Whether a member could still hand over what the last loss took, so that groups should keep their old keys.
@@ -205,18 +200,16 @@ mod tests {
     }
 
     #[test]
-    fn a_hand_over_is_possible_while_the_log_knows_what_came_back_and_expired() {
+    fn epochs_tell_what_has_happened_since_one_of_them_began() {
         let (mut epochs, lost_in) = (Epochs::default(), EpochName([1; 4]));
         epochs.begin(epoch(1, 10, 0, Start::default()), RETENTION);
         assert!(!epochs.note_back(10) && epochs.note_back(30) && !epochs.note_back(31));
-        assert!(epochs.takes_hand_over(lost_in, false, u64::MAX));
-        assert!(!epochs.takes_hand_over(EpochName([9; 4]), false, 0));
-        assert_eq!([10, 11].map(|expired| epochs.takes_hand_over(lost_in, true, expired)), [true, false]);
-        for (kept, expired, is_taken) in [(0, 29, true), (0, 30, false), (40, 30, true)] {
-            let mut later = epochs.clone();
-            later.begin(epoch(2, kept, 20, Start { expired, ..Start::default() }), RETENTION);
-            assert_eq!(later.takes_hand_over(lost_in, false, 99), is_taken);
-        }
+        assert_eq!([10, 11].map(|expired| epochs.has_expired_from(lost_in, expired)), [false, true]);
+        assert_eq!([1, 9].map(|name| epochs.has_loss_from(EpochName([name; 4]))), [false, true]);
+        epochs
+            .begin(Epoch { loss: Some(LossKind::Declared), ..epoch(2, 0, 20, Start::default()) }, RETENTION);
+        epochs.begin(epoch(3, 40, 21, Start::default()), RETENTION);
+        assert_eq!([1, 2, 3].map(|name| epochs.has_loss_from(EpochName([name; 4]))), [true, true, false]);
     }
 
     #[test]

@@ -36,7 +36,7 @@ use swarmpost_wire::link::Notice;
 use swarmpost_wire::machine::Machine;
 use swarmpost_wire::peer::{Channel, Forward, PeerFrame};
 use swarmpost_wire::report::{
-    Control, Enrolment, Order, Progress, RoleReport, decode_call, disk_failure, encode_call,
+    Control, Enrolment, Order, Progress, RoleReport, ShardReport, decode_call, disk_failure, encode_call,
 };
 
 pub use crate::cache::{FILE as MAP_FILE, read as cached_network};
@@ -254,9 +254,7 @@ impl<R: Role> Agent<R> {
             Control::Noted(orders) if from_directory => {
                 self.clock.noted();
                 self.liaison.noted(now.moment, from);
-                for order in orders {
-                    self.obey(now, order, out);
-                }
+                self.obey(now, orders, out);
             }
             Control::NotLeader(leader) if from_directory => {
                 self.liaison.turn_from(now.moment, from, leader, &mut self.random);
@@ -290,17 +288,22 @@ impl<R: Role> Agent<R> {
         }
     }
 
-    fn obey(&mut self, now: Now, order: Order, out: &mut Vec<Action>) {
-        if self.still_applies(now, &order) {
-            self.with_role(now, out, |role, cx| role.as_mut().map(|role| role.obey(cx, order)));
-            self.liaison.stir(now.moment);
-        } else if matches!(order, Order::AcceptLoss { .. }) {
-            self.liaison.ask_again(now.moment);
+    fn obey(&mut self, now: Now, orders: Vec<Order>, out: &mut Vec<Action>) {
+        let is_about_loss = |order: &Order| matches!(order, Order::AcceptLoss { .. });
+        // There may be an order for every shard, so they share one report.
+        let copies = if orders.iter().any(is_about_loss) { self.role_report(now).shards } else { Vec::new() };
+        for order in orders {
+            if self.still_applies(now, &order, &copies) {
+                self.with_role(now, out, |role, cx| role.as_mut().map(|role| role.obey(cx, order)));
+                self.liaison.stir(now.moment);
+            } else if is_about_loss(&order) {
+                self.liaison.ask_again(now.moment);
+            }
         }
     }
 
     /// An order may be late, or from a deposed leader.
-    fn still_applies(&self, now: Now, order: &Order) -> bool {
+    fn still_applies(&self, now: Now, order: &Order, copies: &[ShardReport]) -> bool {
         match order {
             // After a wipe it would bring a shard back empty.
             Order::Found { .. } => !self.network.roster.founded,
@@ -313,18 +316,15 @@ impl<R: Role> Agent<R> {
                     .get(shard.0 as usize)
                     .is_some_and(|plan| plan.founder.is_some()) =>
             {
-                let copies = self.role_report(now).shards;
                 copies
                     .iter()
                     .filter(|copy| copy.shard == *shard)
                     .all(|copy| self.liaison.is_known(now.moment, copy))
             }
             // It would let a shard that can still heal itself elect a leader that lacks saved mail.
-            Order::AcceptLoss { shard } => self
-                .role_report(now)
-                .shards
-                .iter()
-                .any(|copy| copy.shard == *shard && copy.health.is_stranded()),
+            Order::AcceptLoss { shard } => {
+                copies.iter().any(|copy| copy.shard == *shard && copy.health.is_stranded())
+            }
             Order::Vouch(_) => true,
         }
     }

@@ -332,6 +332,7 @@ impl Errand {
         totals: &mut Totals,
         ticket: Ticket,
     ) -> Result<(), Refusal> {
+        shards.replicas.await_leader(cx.now, self.shard);
         let node = match shards.replicas.lead(cx.now, self.shard) {
             Lead::Here { .. } => cx.me,
             Lead::At(leader) => leader,

@@ -81,6 +81,15 @@ impl Shard {
         self.standing == Standing::Lagging
     }
 
+    /// Whether it is far behind, or its next step would read the disk. Many small logs weigh as much as one large one.
+    pub fn is_replaying(&self, id: ShardId, replicas: &Replicas) -> bool {
+        let applied = self.ledger.as_ref().map(Ledger::applied).or(replicas.snapshot(id).map(|it| it.index));
+        let must_read = applied.is_some_and(|applied| {
+            Some(applied) < replicas.committed(id) && !replicas.is_in_memory(id, applied + 1)
+        });
+        self.is_lagging() || (must_read && !matches!(self.standing, Standing::Broken(_)))
+    }
+
     /// Whether the next entry is damaged, and every peer has been asked for it in vain.
     pub fn is_held_up(&self, id: ShardId, now: Now, replicas: &Replicas) -> bool {
         self.is_lagging()

@@ -18,7 +18,7 @@ use crate::hand_over::Parcel;
 use crate::index::Index;
 use crate::keeper::Keeper;
 use crate::leader::{
-    Answer, Asker, Body, Chores, Desk, Leader, Letter, NodeBacklog, Ration, Survey, refused,
+    Answer, Asker, Body, Chores, Desk, Leader, Letter, NodeBacklog, Origin, Ration, Survey, refused,
 };
 use crate::ledger::{Fault, Image, Ledger, stamp_gap};
 use crate::loan::Loan;
@@ -27,8 +27,10 @@ use crate::peer::Outcome;
 use crate::placement::fellows;
 use crate::shard::{Shard, Standing};
 
-/// Once a flush has applied this much, shards that are far behind wait for the next.
+/// Once a flush has applied this much, shards that are far behind, or must read their logs, wait for the next.
 const REPLAY_BYTES_PER_FLUSH: usize = 4 << 20;
+/// What it counts for to begin reading another log.
+const SEEK_BYTES: usize = 64 << 10;
 /// An idle shard does its chores at least this often, and a busy one once in each tick.
 const CHORES_INTERVAL_MAX: Duration = Duration::from_secs(60);
 /// A log that is only being reopened is back before its ledger is thrown away.
@@ -111,14 +113,15 @@ impl Shards {
         }
         let mut due = mem::take(&mut self.due);
         due.append(&mut self.replicas.take_changed());
-        let (mut changed, mut bytes) = (Vec::new(), 0);
+        let (mut changed, mut bytes, mut seeks) = (Vec::new(), 0, 0);
         for id in due {
             self.replicas.vet_unnamed(id, |entry| match Command::decode(entry) {
                 Ok(Command::Mail(mail)) => Some(cx.network.map.shard_of(&mail.mailbox) == id),
                 _ => None,
             });
             let shard = self.held.entry(id).or_default();
-            if shard.is_lagging() && (bytes > REPLAY_BYTES_PER_FLUSH || self.keeper.is_behind()) {
+            let is_replaying = shard.is_replaying(id, &self.replicas);
+            if is_replaying && (bytes + seeks > REPLAY_BYTES_PER_FLUSH || self.keeper.is_behind()) {
                 self.due.insert(id);
                 continue;
             }
@@ -133,6 +136,7 @@ impl Shards {
                 self.replicas.settle_snapshot(id, keeps_log);
             }
             bytes += step.bytes;
+            seeks += if is_replaying { SEEK_BYTES } else { 0 };
             self.borrow_deposits(cx, id);
             self.settle_lead(cx, id);
             self.watch_for_hole(cx.now, id);
@@ -237,11 +241,15 @@ impl Shards {
         };
         if shard.ledger.as_ref().is_some_and(has_chores) {
             let is_due = cx.now.moment >= shard.next_chores;
-            if is_due {
+            // A refused proposal needs no handling but another try.
+            let chores = is_due.then(|| self.desk(cx, id)?.do_chores().ok()).flatten();
+            if chores == Some(Chores::Waiting) {
+                return;
+            }
+            if let Some(shard) = self.held.get_mut(&id).filter(|_| is_due) {
                 shard.next_chores = next_tick(cx.now.moment);
             }
-            // A refused proposal needs no handling but another try.
-            if !(is_due && self.desk(cx, id).is_some_and(|mut desk| desk.do_chores() == Ok(Chores::Done))) {
+            if chores != Some(Chores::Done) {
                 self.look_again(cx.now, id);
             }
         }
@@ -254,6 +262,9 @@ impl Shards {
             return;
         }
         if self.desk(cx, id).is_none_or(|mut desk| {
+            if desk.is_epoch_due() && !desk.may_do_chores() {
+                return false;
+            }
             desk.begin_epoch().and_then(|()| desk.follow_proofs()).is_err()
                 | (desk.tend_deposits() != Ok(Chores::Done))
                 | (desk.tend_mirrors() == Chores::Unfinished)
@@ -372,7 +383,7 @@ impl Shards {
             .leader
             .get_or_insert_with(|| Leader::new(term, shard.clock, Random::from_rng(&mut self.random)));
         Some(Desk {
-            is_again: false,
+            origin: Origin::New,
             now: cx.now,
             shard: id,
             leader,
@@ -414,6 +425,7 @@ impl Shards {
         no_quorum: Reply,
         take: impl FnOnce(&mut Desk<'_>) -> Result<Option<Outcome>, Fault>,
     ) {
+        self.replicas.await_leader(cx.now, id);
         let outcome = match self.desk(cx, id).map(|mut desk| take(&mut desk)) {
             Some(Ok(None)) => return,
             Some(Ok(Some(outcome))) => outcome,
@@ -498,7 +510,10 @@ impl Shards {
     }
 
     pub fn wake_at(&self, now: Moment) -> Moment {
-        let paused = |id| self.keeper.is_behind() && self.held.get(id).is_some_and(Shard::is_lagging);
+        let paused = |id: &ShardId| {
+            self.keeper.is_behind()
+                && self.held.get(id).is_some_and(|it| it.is_replaying(*id, &self.replicas))
+        };
         if !self.due.iter().all(paused) || !self.outcomes.is_empty() || !self.letters.is_empty() {
             return now;
         }

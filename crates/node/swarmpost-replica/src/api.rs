@@ -49,6 +49,10 @@ pub struct Settings {
     pub passes_holes: bool,
     /// Whether the owner reads [unchecked](crate::SetAside::is_unchecked) logs, and deletes those that hold nothing lost.
     pub checks_old_logs: bool,
+    /// A node with more groups than this paces their elections, incarnations and chores.
+    pub unpaced_groups_max: usize,
+    /// So many of each may be under way, however slow the disks are.
+    pub slots_min: usize,
 }
 
 impl Settings {
@@ -67,6 +71,8 @@ impl Settings {
             is_for_all: |_| false,
             passes_holes: false,
             checks_old_logs: false,
+            unpaced_groups_max: 32,
+            slots_min: 2,
         }
     }
 }

@@ -19,6 +19,7 @@ mod peers;
 mod recorded;
 mod reserve_file;
 mod rule;
+mod slots;
 mod store;
 mod stutter;
 #[cfg(test)]

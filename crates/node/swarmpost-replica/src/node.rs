@@ -7,6 +7,7 @@ use swarmpost_service::Confirmed;
 
 use crate::peers::Peers;
 use crate::reserve_file::ReserveFile;
+use crate::slots::Slots;
 use crate::stutter::Stutter;
 use crate::watermark::Watermarks;
 use crate::{History, Plan, Settings};
@@ -31,6 +32,7 @@ pub struct Node {
     pub confirmed: Confirmed,
     pub watermarks: Watermarks,
     pub reserve_file: ReserveFile,
+    pub slots: Slots,
     pub stutter: Stutter,
     pub totals: Totals,
 }
@@ -87,6 +89,14 @@ impl Node {
     pub fn most_in_one_site(&self, nodes: &BTreeSet<NodeId>) -> usize {
         let sites = nodes.iter().filter_map(|node| self.sites.get(node));
         sites.clone().map(|site| sites.clone().filter(|other| *other == site).count()).max().unwrap_or(0)
+    }
+
+    /// Whether `node` has groups waiting for their turn to be opened, or to campaign.
+    pub fn is_backed_up(&self, now: Moment, node: NodeId) -> bool {
+        if node == self.settings.me {
+            return self.peers.is_backed_up;
+        }
+        self.peers.live(now, node).is_some_and(|header| header.is_backed_up)
     }
 
     /// Whether `node` is live, and has disk space.

@@ -30,8 +30,7 @@ impl ReserveFile {
 
     /// Starts a job that gives it the size for so many groups, if it has another.
     pub fn resize(&mut self, groups: usize, io: &mut Io<'_>) {
-        let wanted = if groups == 0 { 0 } else { BYTES_FOR_SNAPSHOTS + BYTES_PER_GROUP * groups as u64 };
-        let (wanted, disk) = (wanted.min(self.bytes_max), self.disk.clone());
+        let (wanted, disk) = (self.wanted_bytes(groups), self.disk.clone());
         if self.job.is_some() || self.asked_bytes.replace(wanted) == Some(wanted) || self.bytes() == wanted {
             return;
         }
@@ -48,6 +47,16 @@ impl ReserveFile {
         };
         io.last_job.0 += 1;
         io.out.push(Action::Job(*self.job.insert(*io.last_job), Box::new(job)));
+    }
+
+    fn wanted_bytes(&self, groups: usize) -> u64 {
+        let wanted = if groups == 0 { 0 } else { BYTES_FOR_SNAPSHOTS + BYTES_PER_GROUP * groups as u64 };
+        wanted.min(self.bytes_max)
+    }
+
+    /// Whether over a quarter has been given up. The rest is to be kept for elections.
+    pub fn is_low(&self, groups: usize) -> bool {
+        self.bytes() < self.wanted_bytes(groups) / 4 * 3
     }
 
     /// After a failure it is tried again.

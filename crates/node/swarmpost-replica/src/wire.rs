@@ -32,6 +32,10 @@ pub struct Header {
     pub ease: Ease,
     pub stopping: bool,
     pub disk_full: bool,
+    /// Whether that full disk has used up what its reserve can spare for anything but elections.
+    pub is_reserve_low: bool,
+    /// Whether some of the sender's groups are waiting for their turn to be opened, or to campaign.
+    pub is_backed_up: bool,
     /// How much of its copies the receiver may have in flight to the sender, in KiB. One frame is always allowed.
     pub copy_credit: u16,
     /// How much of this frame's copies is outside every pace, in KiB.

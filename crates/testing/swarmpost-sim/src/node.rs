@@ -1,5 +1,7 @@
 //! A machine, the process on it, and the driver that carries out what its service asks.
 
+mod disk_queue;
+
 use std::collections::BTreeMap;
 use std::{io, mem, net::SocketAddr, rc::Rc, sync::Arc, time::Duration};
 
@@ -16,6 +18,7 @@ use swarmpost_service::{Action, Context, Disks, Event, Exit, Job, JobId, Peers, 
 use swarmpost_wire::peer::{Back, PeerFrame};
 use swarmpost_wire::report::RoleReport;
 
+use self::disk_queue::DiskQueue;
 use crate::{World, clones::Clones, copies::Image, copies::Witness, network::Connection};
 
 /// How long a process takes to get round to an event, which is what makes batches.
@@ -55,6 +58,8 @@ pub(crate) struct Node {
     pub disk_may_fail: bool,
     pub extra_disk_delay: Duration,
     pub holds_jobs: bool,
+    /// Set if its disk does one thing at a time.
+    pub fsync_time: Option<Duration>,
     /// How long a turn takes if it leaves work undone, and when the last such ends.
     pub full_turn: Duration,
     pub busy_until: Duration,
@@ -82,6 +87,7 @@ pub(crate) struct Process {
     /// Whether it is started again as soon as it has stopped.
     pub restarts: bool,
     pub jobs: BTreeMap<JobId, Job>,
+    pub disk_queue: DiskQueue,
     pub peers: Option<Arc<Peers>>,
     pub connections: BTreeMap<NodeId, Connection>,
 }
@@ -148,6 +154,7 @@ impl Node {
             disk_may_fail: false,
             extra_disk_delay: Duration::ZERO,
             holds_jobs: false,
+            fsync_time: None,
             full_turn: Duration::ZERO,
             busy_until: Duration::ZERO,
             has_stalled: false,
@@ -227,6 +234,7 @@ impl World {
                     keeps_line: false,
                     restarts: false,
                     jobs: BTreeMap::new(),
+                    disk_queue: DiskQueue::new(),
                     peers: None,
                     connections: BTreeMap::new(),
                 });
@@ -250,7 +258,8 @@ impl World {
                 Directory::open(node.key.clone(), genesis, disks, random, self.now(id))?.into(),
             ),
             NodeRole::Storage => {
-                let crate::Layout { segment_bytes, reserve_bytes, jumps_kept, .. } = self.layout;
+                let crate::Layout { segment_bytes, reserve_bytes, jumps_kept, is_always_paced, .. } =
+                    self.layout;
                 let (own_disks, index) = (disks.clone(), node.index.clone());
                 let build = move |cx: &mut Context<'_>| {
                     let real = Settings::new(cx.me, cx.network.map.network_id());
@@ -259,6 +268,8 @@ impl World {
                         segment_bytes,
                         reserve_bytes,
                         ballast_bytes_max: reserve_bytes / 8,
+                        unpaced_groups_max: if is_always_paced { 0 } else { real.unpaced_groups_max },
+                        slots_min: if is_always_paced { 1 } else { real.slots_min },
                         ..real
                     };
                     Member::with_settings(settings, cx.now, cx.random, &own_disks, index)
@@ -419,16 +430,24 @@ impl World {
     }
 
     pub(crate) fn schedule_job(&mut self, id: NodeId, job: JobId) {
+        if self.node(id).fsync_time.is_some() {
+            return self.queue_job(id, job);
+        }
         let slowness = self.draw(Duration::ZERO..self.node(id).extra_disk_delay);
         let delay = self.draw(self.layout.disk_delay.clone()) + slowness;
         self.after_in(id, delay, move |world| {
-            let node = world.node_mut(id);
-            let process = node.process.as_mut().filter(|_| !node.holds_jobs);
-            if let Some(work) = process.and_then(|process| process.jobs.remove(&job)) {
-                node.image = None;
-                world.deliver(id, Event::JobDone(job, work()), None);
+            if let Some(result) = world.run_job(id, job) {
+                world.deliver(id, Event::JobDone(job, result), None);
             }
         });
+    }
+
+    /// Unless it is held back, or has run already.
+    pub(crate) fn run_job(&mut self, id: NodeId, job: JobId) -> Option<io::Result<bytes::Bytes>> {
+        let node = self.node_mut(id);
+        let work = node.process.as_mut().filter(|_| !node.holds_jobs)?.jobs.remove(&job)?;
+        node.image = None;
+        Some(work())
     }
 
     fn exit(&mut self, id: NodeId, exit: Exit) {

@@ -11,10 +11,13 @@ use std::{cell::Cell, fmt, ops::Range, sync::Mutex, sync::Once, thread};
 
 use rand::{RngExt, SeedableRng};
 use swarmpost_base::Random;
-use swarmpost_map::Policy;
+use swarmpost_map::{NodeRole, Policy};
 
 use crate::{Layout, World};
 use {storm::Storm, traffic::Traffic};
+
+/// In seeds from here on, members have more shards than slots, and half of the seeds give each a disk that does one thing at a time.
+const PACED_SEEDS: u64 = 1 << 40;
 
 const HOUR: Duration = Duration::from_hours(1);
 /// How long after its time mail may still be served.
@@ -129,8 +132,17 @@ fn name_seeds_in_panics() {
 }
 
 fn simulate(seed: u64) -> Outcome {
-    let layout = choose_layout(&mut Random::seed_from_u64(!seed));
+    let random = &mut Random::seed_from_u64(!seed);
+    let mut layout = choose_layout(random);
+    if seed >= PACED_SEEDS {
+        (layout.is_always_paced, layout.shards) = (true, random.random_range(6..=24));
+    }
     let mut world = World::found(seed, layout, true);
+    if seed >= PACED_SEEDS && random.random_bool(0.5) {
+        for node in world.nodes(NodeRole::Storage) {
+            world.limit_fsyncs(node, random.random_range(100..1000));
+        }
+    }
     let mut faults = 0;
     if world.failure.is_none() {
         world.note(format_args!("{:?}", world.layout));

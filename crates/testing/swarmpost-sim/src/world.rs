@@ -48,6 +48,8 @@ pub struct Layout {
     pub link_delay: Range<Duration>,
     /// For each job on a disk.
     pub disk_delay: Range<Duration>,
+    /// Whether members pace their shards' elections, returns and chores, as if they had hundreds and the slowest disks.
+    pub is_always_paced: bool,
 }
 
 impl Default for Layout {
@@ -66,6 +68,7 @@ impl Default for Layout {
             node_delay: Duration::from_micros(100)..Duration::from_millis(2),
             link_delay: Duration::from_millis(5)..Duration::from_millis(20),
             disk_delay: Duration::from_micros(200)..Duration::from_millis(3),
+            is_always_paced: false,
         }
     }
 }

@@ -54,7 +54,7 @@ impl Log {
         }
         // This log writes to the last segment itself, so no job could tell whose write has changed it.
         self.segments.len().checked_sub(1).into_iter().for_each(|tail| self.look_for_overwrite(tail));
-        if self.is_synced() && self.doubts_files.swap(false, Relaxed) {
+        if self.doubts_files.swap(false, Relaxed) {
             // Its size alone does not show that the disk has become read-only.
             self.segments.last().map(|tail| self.folder.open(&tail.name())).transpose()?;
             let names = self.folder.list()?;
@@ -70,7 +70,8 @@ impl Log {
                 self.readers.get_mut().clear();
             }
             self.look_for_overwrites();
-            if !self.base.is_in_place(&self.folder) {
+            // A busy log always has some fsync running, so only one that replaces the base is a reason not to look.
+            if !self.syncs.is_replacing_base() && !self.base.is_in_place(&self.folder) {
                 self.rewrite_base();
             }
         }

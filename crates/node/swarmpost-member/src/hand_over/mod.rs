@@ -82,6 +82,8 @@ struct Task {
     /// The leader, going by the last answer.
     hint: Option<NodeId>,
     advanced_at: Moment,
+    /// Whether the last answer said that the disks are full.
+    is_refused: bool,
     step: Step,
 }
 
@@ -117,6 +119,7 @@ impl HandOver {
                 ticket: None,
                 hint: None,
                 advanced_at: now,
+                is_refused: false,
                 step: Step::SendAt(now),
             });
         }
@@ -125,6 +128,8 @@ impl HandOver {
         match &mut task.step {
             Step::SendAt(due) if now < *due => return,
             Step::SendAt(_) if is_patient => return task.send(cx, shards),
+            // The next task reads the log from its start, which full disks would have it do over and over.
+            Step::SendAt(_) if task.is_refused => return self.rest(now, None),
             Step::SendAt(_) => {}
             Step::Reading(job) => match job.take() {
                 None => return,
@@ -200,6 +205,7 @@ impl HandOver {
             _ => return,
         };
         (task.ticket, task.hint) = (None, Some(from));
+        task.is_refused = rest == Some(NotSaved::Refused(Refusal::DiskFull));
         self.items_total += task.mail.drain(..saved.min(task.mail.len())).len() as u64;
         if saved > 0 || task.mail.is_empty() {
             task.advanced_at = cx.now.moment;

@@ -11,7 +11,7 @@ use swarmpost_wire::custody::{CHECKED, EPOCHS, EXPIRED, LOST, STUB, Stub};
 use swarmpost_wire::keeping::Age;
 use swarmpost_wire::mail::{Item, ItemId, LossMark, NotSaved, Op, Refusal, Reply};
 
-use super::{Desk, Leader};
+use super::{Desk, Leader, Origin};
 use crate::command::{Command, Lanes};
 use crate::custody::{Custody, LASTING_BYTES};
 use crate::ledger::{Fault, Print};
@@ -233,7 +233,11 @@ impl Desk<'_> {
             if !self.replicas.has_room(self.now, self.shard) {
                 return Err(Refusal::DiskFull);
             }
-            self.tell_of_proof(custody.clone())?;
+            let custody = custody.clone();
+            if !self.may_do_chores() {
+                return Ok(());
+            }
+            self.tell_of_proof(custody)?;
         }
         self.leader.proofs_followed = seen;
         Ok(())
@@ -276,7 +280,7 @@ impl Desk<'_> {
             }
         }
         // Anybody can mark mail, so that must cost a shard nothing unless it has had a loss.
-        if self.is_again && custody.epochs.last_loss().is_some() {
+        if self.origin == Origin::Resent && custody.epochs.last_loss().is_some() {
             self.note_back(heads.into_iter().map(|(id, index)| (Print::of(mailbox, id), index)).collect());
         }
         Ok(extras)

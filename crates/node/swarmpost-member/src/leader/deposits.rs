@@ -112,7 +112,7 @@ impl Desk<'_> {
         } else if now >= own.next_review {
             self.review_deposits()?;
         }
-        if is_unsettled && self.has_heard_directory() && self.has_heard_mirrors() {
+        if is_unsettled && self.has_heard_directory() && self.has_heard_mirrors() && self.may_do_chores() {
             let maps = self.custody().map_or(0, |custody| custody.age.maps).max(age.maps);
             self.propose_recovery(&Command::LocksSettled(Age { maps, ..age }))?;
         }

@@ -12,7 +12,7 @@ use swarmpost_wire::mail::{
     Cursor, Found, Item, ItemId, ItemKind, Lane, NotSaved, Refusal, Reply, Room, Sought, Tag,
 };
 
-use super::{Desk, Verdict};
+use super::{Desk, Origin, Verdict};
 use crate::command::{Command, Lanes, Mail};
 use crate::ledger::{Fault, Place};
 
@@ -153,7 +153,7 @@ impl Desk<'_> {
     }
 
     /// The first head that has the label of `id`, and has not expired.
-    fn first_under_label(
+    pub(super) fn first_under_label(
         &self,
         mailbox: &MailboxId,
         id: MessageId,
@@ -289,7 +289,7 @@ impl Desk<'_> {
 
     fn free_bytes_with(&self, mailbox: &MailboxId, reserve: u64) -> u64 {
         let proposed = self.leader.draft.tail(mailbox).map_or(0, |tail| tail.charge);
-        let quotas = if self.is_healing() && !self.is_again { 2 } else { 1 };
+        let quotas = if self.is_healing() && self.origin == Origin::New { 2 } else { 1 };
         self.rules()
             .mailbox_bytes_max
             .saturating_mul(quotas)

@@ -19,7 +19,7 @@ mod rivals;
 use std::collections::{BTreeMap, VecDeque, btree_map::Entry};
 
 use swarmpost_base::{Extras, MailboxId, Moment, NodeId, Now, Random, ShardId};
-use swarmpost_map::{EpochName, Network};
+use swarmpost_map::{Epoch, EpochName, Network};
 use swarmpost_onion::UncheckedRequest;
 use swarmpost_replica::{ProposeError, Replicas};
 use swarmpost_wire::held::RecordError;
@@ -99,8 +99,17 @@ pub struct Desk<'a> {
     /// The rules in this node's map.
     pub published: Rules,
     pub network: &'a Network,
-    /// Whether the request in hand is for lost mail.
-    pub is_again: bool,
+    pub origin: Origin,
+}
+
+/// Where the mail in hand comes from.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Origin {
+    New,
+    /// Its sender says that it was saved, and lost. Anybody can say so.
+    Resent,
+    /// A member has it in an old log.
+    HandedOver,
 }
 
 /// How a request was judged.
@@ -187,7 +196,9 @@ impl Desk<'_> {
         node: NodeBacklog,
     ) -> Result<Option<Outcome>, Fault> {
         let (mailbox, op) = (unchecked.request.mailbox, &unchecked.request.op);
-        self.is_again = unchecked.extras.get(swarmpost_wire::custody::AGAIN).is_some();
+        if unchecked.extras.get(swarmpost_wire::custody::AGAIN).is_some() {
+            self.origin = Origin::Resent;
+        }
         let admitted = Backlog::of(self.leader, self.now.moment)
             .admit(node, self.replicas.sync_time(self.now, self.shard))
             .or_else(|refusal| match refusal {
@@ -317,8 +328,13 @@ impl Desk<'_> {
             Command::Mail(mail) if mail.kind.lane() == Lane::Bulk => Some(Account::Parts(mail.mailbox)),
             Command::Mail(mail) => Some(Account::Mail(mail.mailbox)),
             Command::Put { mailbox, .. } => Some(Account::Record(*mailbox)),
+            // The last of the reserve is for elections, without which nothing can be read.
+            Command::Confirm | Command::Drop { .. } if self.must_spare_reserve() => {
+                return Err(Refusal::DiskFull);
+            }
             _ => None,
         };
+        let account = account.filter(|_| self.is_rationed());
         let entry = command.encode();
         let bytes = entry.len() as u64;
         if account.is_some_and(|account| !self.ration.allows(account, bytes)) {
@@ -338,6 +354,26 @@ impl Desk<'_> {
         Ok(index)
     }
 
+    /// Mail that was once saved is no flood, however fast it comes back. A sender's word for that counts for a retention after a
+    /// known loss, and not for the last of a disk.
+    fn is_rationed(&self) -> bool {
+        let is_recent =
+            |loss: &Epoch| self.network.roster.time().since(loss.date()) <= self.rules().retention;
+        match self.origin {
+            Origin::New => true,
+            Origin::Resent => {
+                self.ration.is_nearly_full()
+                    || !self.custody().and_then(|custody| custody.epochs.last_loss()).is_some_and(is_recent)
+            }
+            Origin::HandedOver => false,
+        }
+    }
+
+    /// Whether the shard can commit only out of its members' reserves, and those are running low.
+    fn must_spare_reserve(&self) -> bool {
+        self.replicas.is_reserve_low(self.shard) && !self.replicas.has_room(self.now, self.shard)
+    }
+
     fn logged_rules(&self) -> Option<Rules> {
         self.leader.draft.rules.or(self.ledger.rules())
     }
@@ -347,9 +383,13 @@ impl Desk<'_> {
         self.logged_rules().unwrap_or(self.published)
     }
 
+    fn has_new_rules(&self) -> bool {
+        self.logged_rules().is_none_or(|logged| self.published.supersede(&logged))
+    }
+
     /// Puts the map's rules in the log, if they are news.
     fn adopt_rules(&mut self) -> Result<(), Refusal> {
-        if self.logged_rules().is_none_or(|logged| self.published.supersede(&logged)) {
+        if self.has_new_rules() {
             self.propose(&Command::Rules(self.published))?;
         }
         Ok(())

@@ -6,7 +6,7 @@ use swarmpost_wire::mail::{NotSaved, Refusal, Reply};
 use swarmpost_wire::record::RecordId;
 
 use super::judge::Stop;
-use super::{Asker, Desk, Held};
+use super::{Asker, Desk, Held, Origin};
 use crate::hand_over::{OldMail, Parcel};
 use crate::ledger::{Fault, Print};
 use crate::peer::Outcome;
@@ -14,6 +14,7 @@ use crate::peer::Outcome;
 impl Desk<'_> {
     /// Returns the outcome, unless that awaits a commit. It counts the items that need not be offered again.
     pub fn take_parcel(&mut self, asker: Asker, parcel: &Parcel) -> Result<Option<Outcome>, Fault> {
+        self.origin = Origin::HandedOver;
         let declined = |refusal| Ok(Some(Reply::Declined(refusal).into()));
         let is_ready =
             self.age().history >= parcel.history && self.begin_epoch().is_ok() && !self.is_epoch_due();
@@ -47,17 +48,15 @@ impl Desk<'_> {
         }
     }
 
-    /// It has been called saved, so no quota keeps it out. A post needs the record that it was sealed for, or a descendant.
+    /// It has been called saved, so no quota or ration keeps it out. A post needs the record that it was sealed for, or a descendant.
     fn take_old_mail(&mut self, mail: &OldMail) -> Result<(), Stop> {
-        let OldMail { mailbox, record: (number, tag), item, saved_at, lost_in, may_be_unsaved } = mail;
+        let OldMail { mailbox, record: (number, tag), item, saved_at, .. } = mail;
         let expired = self.ledger.expired().main.max(self.leader.draft.expired.main);
         let back_at = self.ledger.returned().index_of(Print::of(mailbox, item.id));
-        let is_outlived = back_at.is_some_and(|index| index <= expired)
-            || !self
-                .custody()
-                .is_some_and(|it| it.epochs.takes_hand_over(*lost_in, *may_be_unsaved, expired));
+        let is_outlived = back_at.is_some_and(|index| index <= expired);
         if self.network.map.shard_of(mailbox) != self.shard
             || is_outlived
+            || self.is_overtaken(mail, expired)?
             || self.holds(mailbox, item.item_id())?
         {
             return Ok(());
@@ -80,6 +79,16 @@ impl Desk<'_> {
             self.append(mailbox, item, parts, Some(*saved_at))?;
         }
         Ok(())
+    }
+
+    /// With no loss, the end of a log was never saved, and its sender has gone on. It may have sent the mail again, without a mark
+    /// and so long ago that the ID is forgotten. Or it may have been told that other words have taken its label.
+    fn is_overtaken(&self, mail: &OldMail, expired: u64) -> Result<bool, Fault> {
+        let Some(epochs) = self.custody().map(|custody| &custody.epochs) else { return Ok(false) };
+        Ok(mail.may_be_unsaved
+            && !epochs.has_loss_from(mail.lost_in)
+            && (epochs.has_expired_from(mail.lost_in, expired)
+                || self.first_under_label(&mail.mailbox, mail.item.id)?.is_some()))
     }
 
     fn place_of_head(&self, OldMail { mailbox, item, .. }: &OldMail) -> Result<Option<(Print, u64)>, Fault> {

@@ -49,6 +49,7 @@ pub struct Ration {
     next_look: Moment,
     /// What each account may take today, while the disk is rationed.
     share_bytes: Option<u64>,
+    is_nearly_full: bool,
     /// What each has taken of that.
     taken: BTreeMap<Account, u64>,
     /// Until when the last that was refused is taken to be waiting.
@@ -96,8 +97,14 @@ impl Ration {
         // Shards that move here take room too, and are no flood. Each of a swarm's members may lead a part of one.
         let proposed = self.today.proposed_bytes + self.yesterday.proposed_bytes;
         let is_flood = proposed > MESSAGE_BYTES_MAX as u64 && proposed * SWARM_MEMBERS_MAX as u64 > room;
-        let part = if is_nearly_full(room) { Some(LAST_PART) } else { (has_halved && is_flood).then_some(2) };
+        self.is_nearly_full = is_nearly_full(room);
+        let part = if self.is_nearly_full { Some(LAST_PART) } else { (has_halved && is_flood).then_some(2) };
         self.share_bytes = part.map(|part| room / part / mailboxes.max(MAILBOXES_MIN) as u64);
+    }
+
+    /// Whether mail has taken all but the [last part](LAST_PART) of the disk.
+    pub fn is_nearly_full(&self) -> bool {
+        self.is_nearly_full
     }
 
     /// What a majority of `voters` has at least. One that has not said is taken to have none.

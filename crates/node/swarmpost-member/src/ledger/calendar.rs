@@ -87,6 +87,11 @@ impl Calendar {
         self.stamps.is_empty() && self.unstamped.is_none()
     }
 
+    /// Whether some mail cannot expire until the next stamp.
+    pub fn has_unstamped(&self) -> bool {
+        self.unstamped.is_some()
+    }
+
     /// The latest time at which the item at log index `index` can have been stored, once that is known.
     pub fn stored_by(&self, index: u64) -> Option<ShardTime> {
         self.stamps.get(self.stamps.partition_point(|stamp| stamp.through < index)).map(|stamp| stamp.at)

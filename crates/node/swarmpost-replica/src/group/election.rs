@@ -17,6 +17,7 @@ use super::ShardCopy;
 use super::library::message;
 use crate::node::Node;
 use crate::rule::{self, Answer, Standing};
+use crate::slots::{Rank, Work};
 use crate::wire::{Ballot, Body, Canvass, Position};
 
 /// The first voter waits this long, so that the others have noticed the loss of the leader too.
@@ -33,6 +34,9 @@ const SLOW_RETRY: Duration = Duration::from_secs(1);
 /// A group that has had no leader for this long is not expected to have one soon.
 const LEADERLESS_MAX: Duration = Duration::from_secs(5);
 
+/// A candidate that is waiting for a slot looks this often whether it could still win.
+const SLOT_RETRY: Duration = Duration::from_secs(10);
+
 /// Every peer has been asked for a damaged entry several times by now.
 const REPAIR_WAIT: Duration = Duration::from_secs(3);
 
@@ -48,6 +52,10 @@ pub struct Election {
     failures: u32,
     /// The candidate that has this node's vote, and is being left the time to win.
     backed: Option<NodeId>,
+    /// Whether this copy has won its last trial, and is waiting for a slot.
+    awaits_slot: bool,
+    /// Whether a request has come since the last leader was heard.
+    is_awaited: bool,
     /// The last entry of a leader that has invited this node to take over.
     invitation: Option<Position>,
     /// When each voter last asked for a trial vote, while this copy had a leader.
@@ -78,12 +86,18 @@ impl Election {
     /// There is a leader.
     pub fn end(&mut self) {
         (self.due, self.failures, self.backed) = (None, 0, None);
+        (self.awaits_slot, self.is_awaited) = (false, false);
         self.unplaced.clear();
     }
 
     /// Whether a candidate has won its trial, and votes are being written.
     pub fn is_under_way(&self) -> bool {
         self.backed.is_some() || self.campaign.as_ref().is_some_and(|campaign| !campaign.trial)
+    }
+
+    /// Whether this copy is asking for votes of either kind, or has given its own.
+    pub fn is_contested(&self) -> bool {
+        self.backed.is_some() || self.campaign.is_some()
     }
 
     /// Who voted for this node, and where each one's log ends.
@@ -112,11 +126,41 @@ impl ShardCopy {
     }
 
     fn wait_for_turn(&self, node: &Node) -> Duration {
+        FIRST_TURN + self.turn(node) * self.voters_ahead(node)
+    }
+
+    fn voters_ahead(&self, node: &Node) -> u32 {
         let goes_first = |voter: &NodeId| {
             let is_willing = node.peers.live(node.now, *voter).is_some_and(|header| !header.stopping);
             is_willing && (self.declines_lead(node) || self.precedence(*voter) < self.precedence(self.me))
         };
-        FIRST_TURN + self.turn(node) * self.membership.all_voters().filter(goes_first).count() as u32
+        self.membership.all_voters().filter(goes_first).count() as u32
+    }
+
+    /// Trials cost no fsync, so only their winners take slots. Each node begins with the groups in which its turn is first.
+    fn take_election_slot(&self, node: &mut Node) -> bool {
+        let is_awaited = self.election.is_awaited && !self.declines_lead(node);
+        let rank = if is_awaited { Rank::Awaited } else { Rank::Behind(self.voters_ahead(node)) };
+        self.take_slot(node, Work::Election, rank)
+    }
+
+    /// Has a copy that was waiting for a slot begin again with a trial, since the last one's votes are old. Says whether it will.
+    pub(super) fn resume_campaign(&mut self, node: &Node) -> bool {
+        let was_waiting = std::mem::take(&mut self.election.awaits_slot);
+        if was_waiting {
+            self.election.due = Some(node.now);
+        }
+        was_waiting
+    }
+
+    /// A request is waiting for a leader. Says whether that lets this copy campaign now.
+    pub fn hurry_campaign(&mut self, node: &mut Node) -> bool {
+        if node.slots.is_on && self.has_outdated_term(node) {
+            self.leave_outdated_term(node, Rank::Awaited);
+            return !self.is_leader();
+        }
+        self.election.is_awaited = self.leader().is_none();
+        self.election.awaits_slot && self.take_election_slot(node) && self.resume_campaign(node)
     }
 
     pub(super) fn await_turn(&mut self, node: &Node) {
@@ -146,7 +190,9 @@ impl ShardCopy {
     }
 
     pub(super) fn is_election_hopeless(&self, node: &Node, now: Moment) -> bool {
-        now - self.leader_heard_at >= LEADERLESS_MAX
+        let is_in_line =
+            node.slots.is_on && (self.election.awaits_slot || node.slots.is_held(Work::Election, self.id));
+        (now - self.leader_heard_at >= LEADERLESS_MAX && !is_in_line)
             || self.is_superseded()
             || !rule::is_majority(&self.membership, |voter| node.is_live(now, voter))
     }
@@ -172,7 +218,7 @@ impl ShardCopy {
         if self.election.due.is_none_or(|due| node.now < due) {
             return;
         }
-        self.election.backed = None;
+        (self.election.backed, self.election.awaits_slot) = (None, false);
         self.expire_votes(node);
         let jitter = self.turn(node).mul_f64(node.random.random());
         let everyone = self.turn(node) * self.membership.all_voters().count() as u32;
@@ -196,7 +242,7 @@ impl ShardCopy {
         }
     }
 
-    fn may_campaign(&self, node: &Node) -> bool {
+    pub(super) fn may_campaign(&self, node: &Node) -> bool {
         self.membership.votes(self.me)
             && self.last_index() >= self.membership.index
             && self.is_all_synced()
@@ -362,6 +408,9 @@ impl ShardCopy {
     /// Sends a ballot, and leaves a candidate that it favours the time to win.
     pub(super) fn cast(&mut self, node: &mut Node, to: NodeId, ballot: Ballot) {
         if ballot.granted && self.raft.state != StateRole::Candidate {
+            if !ballot.trial && std::mem::take(&mut self.election.awaits_slot) {
+                self.election.due = None;
+            }
             let grace = if ballot.trial { self.turn(node) } else { self.patience(node) };
             self.election.due = self.election.due.max(Some(node.now + grace + self.wait_for_turn(node)));
             self.election.backed = if ballot.trial { self.election.backed } else { Some(to) };
@@ -434,6 +483,11 @@ impl ShardCopy {
             // Disks that were all restored would otherwise use the terms of their lost future again, and a later backup
             // of one of them would pass for a match. The log of a group that has never had a leader has no such future.
             let may_be_restored = !self.is_current() || !self.has_watermarks(answer);
+            if campaign.trial && !self.take_election_slot(node) {
+                self.stand_down(node);
+                (self.election.awaits_slot, self.election.due) = (true, Some(node.now + SLOT_RETRY));
+                return;
+            }
             if campaign.trial && may_be_restored && self.last_index() > 1 {
                 let term = self.raft.term + node.random.random_range(node.settings.term_jumps.clone());
                 return self.call(node, |raft| {

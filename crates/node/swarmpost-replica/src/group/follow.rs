@@ -29,8 +29,10 @@ impl ShardCopy {
             }
             return;
         }
-        if self.disk.takes_appends() && !self.disk.is_refusing {
-            self.note_overwritten(node, &append);
+        if !self.disk.is_refusing
+            && !self.may_overwrite(node, (append.term, append.previous), append.positions())
+        {
+            return;
         }
         let Append { term, previous, commit, mut entries } = append;
         if self.disk.is_refusing {

@@ -81,14 +81,22 @@ impl ShardCopy {
         is_present && self.matched(id) < start
     }
 
-    /// Who should lead instead of this node, if anyone.
-    pub(super) fn choose_heir(&self, node: &Node) -> Option<NodeId> {
-        let leadership = self.leadership.as_ref()?;
-        let must_go = node.peers.stopping || !self.membership.voters.contains(&self.me);
+    fn must_hand_over(&self, node: &Node) -> bool {
+        node.peers.stopping || !self.membership.voters.contains(&self.me)
+    }
+
+    /// Whether any sound member would lead better, and not only the preferred one.
+    pub(super) fn should_hand_over(&self, node: &Node) -> bool {
         // Disks often fill together, so the others are first given a tick to say so.
         let is_full =
             node.peers.full_since().is_some_and(|since| node.now - since > TICK + self.round_trip(node));
-        let should_go = must_go || is_full || self.declines_lead(node);
+        self.must_hand_over(node) || is_full || self.declines_lead(node)
+    }
+
+    /// Who should lead instead of this node, if anyone.
+    pub(super) fn choose_heir(&self, node: &Node) -> Option<NodeId> {
+        let leadership = self.leadership.as_ref()?;
+        let (must_go, should_go) = (self.must_hand_over(node), self.should_hand_over(node));
         let is_outranked = self.plan.preferred.is_some_and(|preferred| preferred != self.me)
             && !self.membership.all_voters().any(|voter| self.may_be_hung(node, voter, leadership.start));
         let may_try = leadership.handover.is_none() && node.now >= leadership.next_handover_at;

@@ -14,6 +14,7 @@ use crate::incarnations::Incarnations;
 use crate::membership::Membership;
 use crate::node::Node;
 use crate::recorded::Recorded;
+use crate::slots::{Rank, Work};
 use crate::wire::{Body, Heartbeat, Note, Position, Whereabouts};
 
 /// How long the other copies have to say how far their logs reach, besides two round trips.
@@ -137,14 +138,31 @@ impl ShardCopy {
             .then(|| self.position(self.disk.scanned))
     }
 
+    /// Whether it leads in a term from before the plans' history began.
+    pub(super) fn has_outdated_term(&self, node: &Node) -> bool {
+        self.is_leader() && Some(self.raft.term) < node.first_term
+    }
+
+    /// A disk from a future that was given up may have any term that was reached then, and must never be the later.
+    pub(super) fn leave_outdated_term(&mut self, node: &mut Node, rank: Rank) {
+        if let Some(term) = node.first_term.filter(|_| self.has_outdated_term(node))
+            && self.take_slot(node, Work::Election, rank)
+        {
+            // The slot must cover the election too, and the members then write the term and their votes together.
+            let campaigns = node.slots.is_on && self.is_current() && self.may_campaign(node);
+            self.call(node, |raft| raft.become_follower(term, raft::INVALID_ID));
+            if campaigns {
+                node.totals.campaigns += 1;
+                self.call(node, |raft| raft.campaign(raft::CAMPAIGN_ELECTION));
+            }
+        }
+    }
+
     pub(super) fn tick_history(&mut self, node: &mut Node) {
         if self.is_superseded() && self.leader().is_some() {
             self.stand_down(node);
         }
-        // A disk from a future that was given up may have any term that was reached then, and must never be the later.
-        if let Some(term) = node.first_term.filter(|term| self.is_leader() && self.raft.term < *term) {
-            self.call(node, |raft| raft.become_follower(term, raft::INVALID_ID));
-        }
+        self.leave_outdated_term(node, Rank::Behind(0));
         let Some(mut survey) = self.survey.take_if(|survey| node.now >= survey.ends_at) else { return };
         survey.logs.extend(self.last_usable().map(|last| (self.me, last)));
         let best = survey.logs.into_iter().max_by_key(|(id, last)| (last.term, last.index, *id));

@@ -6,7 +6,7 @@ use swarmpost_base::NodeId;
 
 use super::{End, ShardCopy};
 use crate::node::Node;
-use crate::wire::{Body, Hole};
+use crate::wire::{Body, Hole, Position};
 
 impl ShardCopy {
     /// What to send for the entry at `index`, if every peer has been asked for it in vain. A new history waits for the operator.
@@ -35,7 +35,12 @@ impl ShardCopy {
         }
         // It may have the entry itself, and perhaps the last sound copy.
         if self.term_at(index) != Some(hole.entry_term) {
-            if index <= self.raft.raft_log.committed || !self.is_all_synced() || node.peers.disk_full {
+            let position = Position { index, term: hole.entry_term };
+            if index <= self.raft.raft_log.committed
+                || !self.is_all_synced()
+                || node.peers.disk_full
+                || !self.may_overwrite(node, (term, hole.previous), [position].into_iter())
+            {
                 return;
             }
             if let Err(error) = self.write_hole(hole) {

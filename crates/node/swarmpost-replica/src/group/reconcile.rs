@@ -9,6 +9,7 @@ use super::ShardCopy;
 use crate::KIND_MEMBERSHIP;
 use crate::membership::Membership;
 use crate::node::Node;
+use crate::slots::{Rank, Work};
 
 /// A voter that has been away for this long becomes a learner, if enough voters remain.
 const ABSENCE: Duration = Duration::from_secs(60);
@@ -34,9 +35,16 @@ impl ShardCopy {
         if !self.leadership.as_mut().is_some_and(|leadership| std::mem::take(&mut leadership.review_due)) {
             return;
         }
-        if let Some(heir) = self.choose_heir(node) {
-            self.begin_handover(node, heir);
-        } else if let Some(next) = self.next_membership(node) {
+        if node.slots.is_on && self.has_outdated_term(node) {
+            self.leave_outdated_term(node, Rank::Behind(0));
+        } else if let Some(heir) = self.choose_heir(node) {
+            let rank = if self.should_hand_over(node) { Rank::Behind(0) } else { Rank::Last };
+            if self.take_slot(node, Work::Election, rank) {
+                self.begin_handover(node, heir);
+            }
+        } else if let Some(next) = self.next_membership(node)
+            && self.take_slot(node, Work::Upkeep, Rank::Behind(0))
+        {
             tracing::debug!(group = %self.id, ?next, "changing members");
             self.append(KIND_MEMBERSHIP, next.encode());
         }
@@ -126,6 +134,11 @@ impl ShardCopy {
             !present.is_subset(target) && (unready.iter().any(is_coming) || is_needed || may_be_held_up);
         if wanted.len() >= voters_min && !awaits_learner {
             return wanted;
+        }
+        // A new history takes no mail before it has enough voters, and each step towards that costs several fsyncs.
+        if node.slots.is_on && wanted.len() < voters_min && voters.len() == 1 && unready.iter().any(is_coming)
+        {
+            return voters.clone();
         }
         let mut absent = Vec::from_iter(absent);
         absent.sort_by_key(|id| (node.lost.contains(id), !target.contains(id)));

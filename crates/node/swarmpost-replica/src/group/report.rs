@@ -78,14 +78,16 @@ impl ShardCopy {
     pub(super) fn is_stranded(&self, node: &Node, now: Moment) -> bool {
         let has_room = |voter| !node.is_live(now, voter) || node.has_room(now, voter);
         self.can_elect_nobody(node, now)
-            && !self.is_only_slow()
+            && !self.is_only_slow(node, now)
             && !self.disk.is_refusing
             && rule::is_majority(&self.membership, has_room)
     }
 
     /// Slow disks can draw an election out for minutes, with nothing lost.
-    fn is_only_slow(&self) -> bool {
-        self.election.is_under_way() || !self.is_all_synced()
+    fn is_only_slow(&self, node: &Node, now: Moment) -> bool {
+        self.election.is_under_way()
+            || !self.is_all_synced()
+            || self.membership.all_voters().any(|voter| node.is_backed_up(now, voter))
     }
 
     /// Whether it has no quorum, and awaits nobody who could make one.
@@ -132,7 +134,7 @@ impl ShardCopy {
             Wait::Tombstones(buried)
         } else if !self.has_enough_voters(node) {
             Wait::Members(node.settings.voters_min)
-        } else if self.is_leader() || self.is_only_slow() {
+        } else if self.is_leader() || self.is_only_slow(node, now) {
             Wait::Voters(Vec::new())
         } else {
             Wait::VotersFull

@@ -134,7 +134,12 @@ impl Replicas {
     }
 
     pub(super) fn found_groups(&mut self) {
+        let groups_max = self.groups.len().saturating_add(self.room_for_logs(self.jobs.len()));
         for (id, founding) in std::mem::take(&mut self.foundings) {
+            if self.groups.len() >= groups_max {
+                self.foundings.insert(id, founding);
+                continue;
+            }
             let Founding { history, ref voters, ref snapshot } = founding;
             let is_undecided = self.parked.get(&id).is_some_and(|parked| parked.reason.is_none());
             let has_left =
@@ -262,14 +267,23 @@ impl Replicas {
     }
 
     pub(super) fn start_parked_jobs(&mut self, io: &mut Io<'_>) {
+        if self.parked.is_empty() {
+            return;
+        }
         let is_due = |id: &GroupId, parked: &Parked| {
             matches!(parked.state, State::Unopened | State::TakingBack(_) | State::Unwanted(_))
                 && self.node.now >= parked.due
                 && !self.jobs.values().any(|(busy, _)| busy == id)
         };
-        let due: Vec<_> =
-            self.parked.iter().filter(|(id, parked)| is_due(id, parked)).map(|(id, _)| *id).collect();
-        for id in due {
+        let running = self.jobs.values().filter(|(id, _)| self.parked.contains_key(id)).count();
+        let room = self.room_for_logs(running);
+        let mut due =
+            Vec::from_iter(self.parked.iter().filter(|(id, parked)| room > 0 && is_due(id, parked)));
+        if due.len() > room {
+            // Copies that keep failing go last.
+            due.sort_by_key(|(_, parked)| parked.due);
+        }
+        for id in Vec::from_iter(due.into_iter().take(room).map(|(id, _)| *id)) {
             let (state, job) = match self.parked[&id].state {
                 State::Unwanted(fate @ Fate::Delete) => (State::Removing(fate), self.delete_job(id)),
                 State::Unwanted(fate @ Fate::SetAside) => (State::Removing(fate), self.set_aside_job(id, "")),

@@ -11,6 +11,7 @@ use super::lifecycle::{Parked, State};
 use super::set_aside::SET_ASIDE;
 use super::{Replicas, SetAside};
 use crate::group::ShardCopy;
+use crate::node::Node;
 use crate::{Freshness, GroupId, History, Lead, Plan, ReadError, ReadIndex, Topics};
 
 impl Replicas {
@@ -192,6 +193,14 @@ impl Replicas {
     /// Whether some voter that runs has a full disk.
     pub fn has_full_voter(&self, group: GroupId) -> bool {
         self.working(group).is_some_and(|group| group.has_full_voter(&self.node))
+    }
+
+    /// Whether some voter that runs has a full disk, and needs what is left of its reserve for elections.
+    pub fn is_reserve_low(&self, group: GroupId) -> bool {
+        let Node { peers, now, .. } = &self.node;
+        let is_low = |voter| peers.live(*now, voter).is_some_and(|header| header.is_reserve_low);
+        peers.is_reserve_low
+            || self.working(group).is_some_and(|group| group.membership.all_voters().any(is_low))
     }
 
     /// Whether this node's copy counts in full.

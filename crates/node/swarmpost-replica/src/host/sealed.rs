@@ -14,6 +14,7 @@ use swarmpost_wire::report::{ShardReport, Wait};
 use super::lifecycle::{Parked, State};
 use super::{Replicas, SetAside};
 use crate::group::{End, ShardCopy};
+use crate::peers::SILENCE;
 use crate::{GroupId, Io, Lead};
 
 /// The pause before a disk that failed is tried again.
@@ -26,6 +27,8 @@ pub struct SealedLogs {
     pub unknown: BTreeSet<GroupId>,
     looking: Option<(JobId, BTreeSet<GroupId>, Running<Findings>)>,
     rests_until: Moment,
+    /// When a leader last asked after each such group's copy. It will send one when that group's turn has come.
+    led_at: BTreeMap<GroupId, Moment>,
 }
 
 /// `None` for a group whose logs the disk would not open just now.
@@ -41,6 +44,12 @@ struct Sealed {
 impl SealedLogs {
     pub fn owns(&self, job: JobId) -> bool {
         self.looking.as_ref().is_some_and(|(own, ..)| *own == job)
+    }
+
+    pub fn note_leader(&mut self, now: Moment, id: GroupId) {
+        if self.known.contains_key(&id) {
+            self.led_at.insert(id, now);
+        }
     }
 
     pub fn end_job(&mut self, now: Moment) {
@@ -97,8 +106,9 @@ impl Replicas {
         };
         for &id in self.sealed.known.keys().filter(is_unfilled) {
             if let Some(&Sealed { history, end, .. }) = self.better_sealed_log(id) {
-                let stranded = ShardCopy::report_unopened(id, Some(Wait::Stranded));
-                reports.insert(id, ShardReport { history, last_usable: Some(end), ..stranded });
+                let is_next = self.sealed.led_at.get(&id).is_some_and(|at| now - *at < SILENCE);
+                let unfilled = ShardCopy::report_unopened(id, (!is_next).then_some(Wait::Stranded));
+                reports.insert(id, ShardReport { history, last_usable: Some(end), ..unfilled });
             }
         }
         let undecided = self.sealed.undecided().filter(is_unfilled);

@@ -79,16 +79,23 @@ impl SetAside {
     }
 
     /// Writes such a log. Blocks.
-    pub(super) fn keep_end(&self, group: GroupId, end: Overwritten, salt: u32) -> swarmpost_log::Result<()> {
+    pub(crate) fn keep_end(&self, group: GroupId, end: Overwritten, salt: u32) -> swarmpost_log::Result<()> {
         let _turn = self.opening.lock();
         let folder = format!("{SET_ASIDE}/{}-{salt}{END}", group.0);
         let config = log_config(&self.settings);
-        let mut log = Log::create(self.disk.clone(), &folder, config, salt, end.before, end.state.clone())?;
-        log.append(&end.entries, end.state)?;
-        while let Some(sync) = log.begin_sync() {
-            log.end_sync(sync())?;
-        }
-        Ok(())
+        let write = || {
+            let mut log =
+                Log::create(self.disk.clone(), &folder, config, salt, end.before, end.state.clone())?;
+            log.append(&end.entries, end.state)?;
+            while let Some(sync) = log.begin_sync() {
+                log.end_sync(sync())?;
+            }
+            Ok(())
+        };
+        // It is tried again under another name.
+        write().inspect_err(|_| {
+            Log::destroy(self.disk.clone(), &folder)().and_then(|_| self.disk.remove_folder(&folder)).ok();
+        })
     }
 
     /// Deletes a log of either kind. Blocks.

@@ -61,6 +61,8 @@ impl Replicas {
                 return self.send_without_copy(from, (id, history), Body::Sample(None));
             }
             _ if self.has_parked_copy(id) || self.is_superseded(id, history) => return,
+            // It would pass for a lost disk, when it is only waiting for its turn to be created.
+            _ if self.node.slots.is_on && self.foundings.contains_key(&id) => return,
             Body::Canvass(Canvass { config_index, .. }) | Body::Heartbeat(Heartbeat { config_index, .. }) => {
                 config_index
             }
@@ -97,6 +99,7 @@ impl Replicas {
                 commit: Position::default(),
             }),
             Body::Heartbeat(Heartbeat { term, .. }) | Body::Append(Append { term, .. }) => {
+                self.sealed.note_leader(self.node.now, id);
                 Body::Missing { term }
             }
             _ => return,

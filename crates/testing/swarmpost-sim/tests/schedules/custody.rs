@@ -365,8 +365,14 @@ fn a_file_is_handed_over_whole_though_the_parts_that_a_backup_had_have_expired()
 /// Whether a member gives a text again that it has handed over, if the swarm burns a second time so long after.
 /// If it was `resent_before`, its sender had stored it again that long before the member returned.
 fn is_handed_over_again(resent_before: Option<Duration>, after: Duration) -> bool {
+    handed_over_again(resent_before, after)[1]
+}
+
+/// The same for an earlier text, which no sender ever stores again, and then for that one.
+fn handed_over_again(resent_before: Option<Duration>, after: Duration) -> [bool; 2] {
     let policy = Policy { retention: seconds(300), ..Policy::default() };
     let (mut world, mailbox, [rest @ .., late]) = swarm_in::<5>(Layout { policy, ..Layout::default() });
+    let earlier = world.read(late, &mailbox).ids[0];
     let items = [world.item(100)];
     let text = items[0].id;
     assert_eq!(world.send(late, &mailbox, &items), Sent::Saved);
@@ -394,7 +400,8 @@ fn is_handed_over_again(resent_before: Option<Duration>, after: Duration) -> boo
     world.wait_for("its epoch", seconds(60), |world| epochs(world).is_later_than(&before));
     world.start(late);
     world.run(seconds(10));
-    world.read(world.members(&mailbox)[0], &mailbox).ids.contains(&text)
+    let waiting = world.read(world.members(&mailbox)[0], &mailbox).ids;
+    [earlier, text].map(|id| waiting.contains(&id))
 }
 
 #[test]
@@ -406,7 +413,11 @@ fn a_log_is_handed_over_again_after_a_second_loss_unless_its_mail_had_expired() 
 #[test]
 fn a_second_loss_revives_no_mail_that_the_leader_had_before_it_was_offered() {
     assert!(!is_handed_over_again(Some(seconds(1)), seconds(500)));
-    assert!(!is_handed_over_again(Some(seconds(270)), seconds(230)), "expired mail is back");
+}
+
+#[test]
+fn a_second_loss_keeps_a_logs_unexpired_mail_though_some_of_the_rest_has_expired() {
+    assert!(handed_over_again(Some(seconds(270)), seconds(230))[0], "the last copy stays in its folder");
 }
 
 #[test]

@@ -1,0 +1,66 @@
+//! When a copy needs one of its node's [slots](crate::slots), and when it is done with one.
+
+use std::time::Duration;
+
+use swarmpost_base::NodeId;
+
+use super::ShardCopy;
+use crate::node::Node;
+use crate::rule::Standing;
+use crate::slots::{Rank, Slot, Work};
+
+impl ShardCopy {
+    pub fn take_slot(&self, node: &mut Node, work: Work, rank: Rank) -> bool {
+        node.slots.take(node.now, work, rank, self.id, self.last_index())
+    }
+
+    /// Whether the leader may hear a member that needs an incarnation. Until then its replies are as good as lost, which is safe.
+    pub(super) fn may_take_back(&self, node: &mut Node, member: NodeId) -> bool {
+        !node.slots.is_on
+            || node.slots.is_held(Work::Election, self.id)
+            || !self.is_quorum(node, node.now, |_| true)
+            || self.take_slot(node, Work::Return(member), Rank::Last)
+    }
+
+    /// A slot is free for the work that this copy was waiting to do. Says whether it still has that work.
+    pub fn resume(&mut self, node: &mut Node, work: Work) -> bool {
+        match work {
+            Work::Election if !self.is_leader() => self.resume_campaign(node),
+            Work::Election | Work::Upkeep => {
+                self.review();
+                self.is_leader()
+            }
+            Work::Return(member) => {
+                let is_due = self.awaits_return(node, member);
+                if is_due {
+                    self.send_heartbeat(node, member);
+                }
+                is_due
+            }
+        }
+    }
+
+    /// The round trip to the members, once the work is over or has failed.
+    pub fn finished(&self, node: &Node, work: Work, slot: Slot) -> Option<Duration> {
+        let is_over = match work {
+            Work::Election => match &self.leadership {
+                Some(leadership) => leadership.handover.is_none() && self.committed() >= leadership.start,
+                None if self.leader().is_some() => self.raft.commit_to_current_term(),
+                None => !self.election.is_contested(),
+            },
+            Work::Return(member) => !self.awaits_return(node, member),
+            Work::Upkeep => {
+                !self.is_leader()
+                    || self.last_index() == slot.last_index
+                    || self.committed() > slot.last_index
+            }
+        };
+        is_over.then(|| node.peers.round_trip(self.membership.members()))
+    }
+
+    fn awaits_return(&self, node: &Node, id: NodeId) -> bool {
+        let is_current = |standing: Standing| self.incarnations().judge(id, standing).is_current();
+        node.is_live(node.now, id)
+            && self.member(id).is_some_and(|member| !member.standing.is_some_and(is_current))
+    }
+}

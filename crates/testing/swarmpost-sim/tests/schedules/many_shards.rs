@@ -1,0 +1,165 @@
+//! Hundreds of shards on five disks that each do one fsync at a time, at the least rate that the sizing guide allows.
+
+use swarmpost_directory::admin::Request as Order;
+use swarmpost_map::{NodeRole, Policy};
+use swarmpost_wire::report::Wait;
+
+use crate::*;
+
+const SHARDS: u32 = 200;
+const FSYNCS_PER_SECOND: u32 = 30;
+const SEND_WAIT_MAX: Duration = Duration::from_secs(5);
+
+struct Swarm {
+    world: World,
+    members: Vec<NodeId>,
+    /// From all along the range of shards, each with one text.
+    mailboxes: Vec<Mailbox>,
+}
+
+impl Swarm {
+    fn new(storage: usize, policy: Policy) -> Self {
+        let layout = Layout { storage, shards: SHARDS, policy, segment_bytes: 1 << 20, ..Layout::default() };
+        let mut world = World::new(1, layout);
+        world.trust_disks();
+        let shards = (0..SHARDS).step_by(29).map(ShardId);
+        let mailboxes = Vec::from_iter(shards.map(|shard| world.mailbox_in(shard)));
+        mailboxes.iter().for_each(|mailbox| _ = world.save_many(mailbox, 1));
+        world.run(seconds(5));
+        Self { members: world.nodes(NodeRole::Storage), world, mailboxes }
+    }
+
+    fn on_slow_disks(mut self) -> Self {
+        each(&mut self.world, &self.members, |world, node| world.limit_fsyncs(node, FSYNCS_PER_SECOND));
+        self
+    }
+
+    fn cut_power(&mut self) {
+        each(&mut self.world, &self.members, World::power_cut);
+        each(&mut self.world, &self.members, World::start);
+    }
+
+    fn is_whole(&self) -> bool {
+        self.members.iter().filter(|node| self.world.is_running(**node)).all(|node| {
+            let report = self.world.report(*node);
+            report.ready && report.shards.len() == SHARDS as usize
+        })
+    }
+
+    /// No member may call its disk failing, or advise giving mail up.
+    fn assert_no_false_alarm(&self) {
+        for copy in self.members.iter().flat_map(|node| self.world.report(*node).shards) {
+            let is_alarm =
+                matches!(copy.health, CopyHealth::Failing(_) | CopyHealth::Waiting(Wait::Stranded));
+            assert!(!is_alarm, "{} is said to be {:?} at {:?}", copy.shard, copy.health, self.world.time());
+        }
+    }
+
+    /// Allows twice the time that so many fsyncs for each shard take.
+    fn await_recovery(&mut self, fsyncs_per_shard: u32) {
+        let deadline = self.world.time() + seconds(2) * SHARDS * fsyncs_per_shard / FSYNCS_PER_SECOND;
+        self.world.run(seconds(2));
+        while !self.is_whole() {
+            assert!(self.world.time() < deadline, "the swarm has not recovered");
+            self.assert_no_false_alarm();
+            self.world.run(seconds(1));
+        }
+    }
+
+    /// Sends to each mailbox in turn, for `time`.
+    fn keep_sending(&mut self, time: Duration) {
+        let end = self.world.time() + time;
+        for mailbox in self.mailboxes.iter().rev().cycle() {
+            let began = self.world.time();
+            if began >= end {
+                return;
+            }
+            self.world.save_many(mailbox, 1);
+            let waited = self.world.time() - began;
+            assert!(waited <= SEND_WAIT_MAX, "a send waited {waited:?}, with {:?} to go", end - began);
+            self.assert_no_false_alarm();
+            self.world.run(seconds(1));
+        }
+    }
+}
+
+fn slow_swarm() -> Swarm {
+    Swarm::new(5, Policy::default()).on_slow_disks()
+}
+
+#[test]
+fn every_shard_elects_a_leader_after_a_power_cut() {
+    let mut swarm = slow_swarm();
+    swarm.cut_power();
+    swarm.await_recovery(8);
+    swarm.world.audit();
+}
+
+#[test]
+fn so_it_does_if_only_one_disk_is_slow() {
+    let mut swarm = Swarm::new(5, Policy::default());
+    swarm.world.limit_fsyncs(swarm.members[2], FSYNCS_PER_SECOND);
+    swarm.cut_power();
+    swarm.await_recovery(8);
+    swarm.world.audit();
+}
+
+#[test]
+fn mail_goes_on_while_a_member_is_killed_and_then_refilled() {
+    let mut swarm = slow_swarm();
+    let member = swarm.members[0];
+    swarm.world.power_cut(member);
+    swarm.keep_sending(seconds(20));
+    swarm.world.wipe(member);
+    swarm.world.start(member);
+    swarm.keep_sending(seconds(120));
+    swarm.await_recovery(8);
+    swarm.world.audit();
+}
+
+#[test]
+fn mail_goes_on_while_a_sixth_member_stops_loses_its_votes_and_returns() {
+    let mut swarm = Swarm::new(6, Policy::default()).on_slow_disks();
+    let member = swarm.members[0];
+    swarm.world.stop(member);
+    swarm.keep_sending(seconds(100));
+    swarm.world.power_cut(member);
+    swarm.world.start(member);
+    swarm.keep_sending(seconds(90));
+    swarm.world.heal();
+}
+
+#[test]
+fn mail_goes_ahead_of_the_stamps_of_every_shard() {
+    let mut swarm = Swarm::new(5, Policy { retention: seconds(3600), ..Policy::default() });
+    for shard in (0..SHARDS).map(ShardId) {
+        let mailbox = swarm.world.mailbox_in(shard);
+        swarm.world.save_many(&mailbox, 1);
+    }
+    swarm.on_slow_disks().keep_sending(seconds(30));
+}
+
+#[test]
+fn a_new_history_raises_no_false_alarm() {
+    let mut swarm = slow_swarm();
+    swarm.world.start_new_history();
+    swarm.await_recovery(4);
+    swarm.world.audit();
+}
+
+#[test]
+fn an_accepted_loss_takes_time_in_proportion_to_the_shards() {
+    let mut swarm = slow_swarm();
+    let burnt = swarm.members[1..].to_vec();
+    each(&mut swarm.world, &burnt, World::power_cut);
+    each(&mut swarm.world, &burnt, World::wipe);
+    each(&mut swarm.world, &burnt, World::start);
+    swarm.world.run(seconds(20));
+    let stranded = swarm.world.await_stranded(SHARD);
+    swarm.world.give_up(&stranded, &swarm.members[..1]);
+    swarm.world.insist(Order::AcceptLoss(stranded));
+    swarm.world.run(seconds(5));
+    let limit = seconds(2) * SHARDS * 24 / FSYNCS_PER_SECOND;
+    swarm.world.wait_for_status("every shard", limit, |status| status.serving);
+    swarm.world.audit();
+}
