@@ -36,8 +36,8 @@ The shard forgets an ID with its mail, so a late member can revive what has come
 On a busy network the last equals the second, since some sender returns at once. A member that was later than that handed nothing over, where 0.6.0 did. That was a loss, so it did not last.
 The same test replaced the 90 days for which groups kept old keys (N2706). A salvage by command was not built, since it would bring back nothing that hand-over does not.
 
-**A log's end** (N2920). Setting the whole log aside had been tried, and empties a voter just after a restore. Only the overwritten entries are now copied out, and the append does not wait for that copy.
-A crash in those milliseconds loses the copy, and leaves the mail to its sender. After a plain power cut the copy holds mail that was never acknowledged, which may be delivered. Its posts are left out, since their author may have been removed since.
+**A log's end** (N2920). Setting the whole log aside had been tried, and empties a voter just after a restore. Only the overwritten entries are now copied out, and at first the append did not wait for that copy.
+A crash in those milliseconds lost the copy, so [it now waits](../../bugs/N6460-crash-loses-the-end-of-a-log.md). After a plain power cut the copy holds mail that was never acknowledged, which may be delivered. Its posts are left out, since their author may have been removed since.
 
 **The quota** (N4034). Charging resent mail apart would need a second counter in every mailbox's row. Holding it to half the quota would make a full mailbox of unread mail wait. So new mail may use a second quota for 90 days, and marked mail may not.
 

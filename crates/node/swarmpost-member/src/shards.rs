@@ -5,6 +5,7 @@ use std::{io, mem, sync::Arc, time::Duration};
 
 use rand::{RngExt, SeedableRng};
 use swarmpost_base::{MailboxId, Moment, NetworkId, NodeId, Now, Random, ShardId};
+use swarmpost_map::{Epochs, LossKind};
 use swarmpost_onion::UncheckedRequest;
 use swarmpost_replica::{Lead, Replicas, next_tick};
 use swarmpost_service::{Context, Disks};
@@ -60,6 +61,8 @@ pub struct Shards {
     /// Shards whose chores were put off, and when to look at them again.
     unfinished: BTreeSet<ShardId>,
     next_retry: Option<Moment>,
+    /// Whether the map has a loss that a sender has proved. Looking takes every shard's epochs, so it is done once for all.
+    has_proofs: bool,
     pub ration: Ration,
     disks: Disks,
     random: Random,
@@ -96,6 +99,7 @@ impl Shards {
             next_round: now.moment,
             unfinished: BTreeSet::new(),
             next_retry: None,
+            has_proofs: true,
             ration: Ration::default(),
             disks,
             random,
@@ -200,6 +204,10 @@ impl Shards {
 
     /// The rules may have changed, and with them how often chores are due. A move that begins needs the time logged.
     pub fn network_changed(&mut self, cx: &Context<'_>) {
+        let is_proven =
+            |epochs: Epochs| epochs.last_loss().is_some_and(|it| it.loss == Some(LossKind::Proven));
+        let map = &cx.network.map;
+        self.has_proofs = (0..map.shards.len() as u32).any(|shard| is_proven(map.epochs(ShardId(shard))));
         self.next_round = self.next_round.min(cx.now.moment + stamp_gap(&Rules::of(cx.network)));
         self.held.values_mut().flat_map(|shard| &mut shard.loan).for_each(Loan::review);
         let is_concerned = |id, shard: &Shard| {
@@ -261,11 +269,12 @@ impl Shards {
         if !matches!(self.replicas.lead(cx.now, id), Lead::Here { start, .. } if applied >= Some(start)) {
             return;
         }
+        let has_proofs = self.has_proofs;
         if self.desk(cx, id).is_none_or(|mut desk| {
             if desk.is_epoch_due() && !desk.may_do_chores() {
                 return false;
             }
-            desk.begin_epoch().and_then(|()| desk.follow_proofs()).is_err()
+            desk.begin_epoch().and_then(|()| if has_proofs { desk.follow_proofs() } else { Ok(()) }).is_err()
                 | (desk.tend_deposits() != Ok(Chores::Done))
                 | (desk.tend_mirrors() == Chores::Unfinished)
                 | desk.is_epoch_due()

@@ -10,6 +10,12 @@ fn the_first_seeds_keep_every_promise_and_heal() {
 }
 
 #[test]
+fn so_do_the_first_in_which_shards_wait_for_slots() {
+    let summary = run_seeds(1 << 40..(1 << 40) + 30, |_| {});
+    assert!(summary.failures.is_empty(), "{summary}\n{}", summary.failures[0]);
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let outcomes: Vec<_> = (0..12).map(run_seed).collect();
     run_seeds(0..12, |outcome| assert_eq!(*outcome, outcomes[outcome.seed as usize]));

@@ -16,7 +16,7 @@ use swarmpost_wire::keeping::Age;
 use swarmpost_wire::mail::{Era, Reply};
 
 pub use self::letters::{Answer, Body, Letter};
-use self::peers::Peer;
+use self::{letters::Question, peers::Peer};
 use super::{Asker, Chores, Desk};
 use crate::note::{self, Mirror};
 use crate::peer::Outcome;
@@ -47,6 +47,8 @@ pub struct Mirrors {
     /// Records of which something has changed, here or in a mirror.
     unreviewed: BTreeSet<MailboxId>,
     removals: Vec<Removal>,
+    /// Each shard's last request for a list, while this one waits for its turn at the disks. After a loss all shards ask at once.
+    unlisted: BTreeMap<ShardId, (NodeId, Letter)>,
     /// Answers that wait for this entry's commit.
     answers: VecDeque<(u64, (NodeId, Letter))>,
     letters: Vec<(NodeId, Letter)>,
@@ -91,6 +93,11 @@ impl Desk<'_> {
             .outcomes
             .extend(over.map(|removal| (removal.asker, Outcome::Done(Reply::RecordPut, removal.extras))));
 
+        if !self.leader.mirrors.unlisted.is_empty() && self.may_do_chores() {
+            let unlisted = std::mem::take(&mut self.leader.mirrors.unlisted);
+            unlisted.into_values().for_each(|(from, letter)| self.hear_letter(from, letter));
+        }
+
         self.follow_network();
         for mailbox in Vec::from_iter(self.leader.mirrors.unreviewed.iter().copied().take(REVIEWS_AT_ONCE)) {
             if self.review(&mailbox) == Ok(Chores::Done) {
@@ -106,6 +113,9 @@ impl Desk<'_> {
     /// Takes a letter from another shard's leader.
     pub fn hear_letter(&mut self, from: NodeId, letter: Letter) {
         match letter.body {
+            Body::Question(Question::List(None)) if !self.may_do_chores() => {
+                self.leader.mirrors.unlisted.insert(letter.from, (from, letter));
+            }
             Body::Question(ref question) => self.answer(from, &letter, question),
             Body::Answer(answer) => self.hear_answer(letter.from, letter.ticket, answer),
         }

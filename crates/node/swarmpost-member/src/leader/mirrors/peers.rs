@@ -29,6 +29,8 @@ pub struct Peer {
     /// Records that may differ, each with whether it can wait.
     queue: BTreeSet<(bool, MailboxId)>,
     open: Option<(u64, Question)>,
+    /// The question that begins a list keeps its ticket until it is answered, so that a busy mirror's late answer still counts.
+    list_ticket: Option<u64>,
     /// The record that is being sent, as it was at the start, so that no run of changes can keep it from arriving.
     sending: Held,
     /// When to give the open question up, or to ask the next.
@@ -85,6 +87,10 @@ impl Desk<'_> {
 
     pub(super) fn hear_answer(&mut self, shard: ShardId, ticket: u64, answer: Answer) {
         let Some(peer) = self.leader.mirrors.peers.get_mut(&shard) else { return };
+        if matches!(answer, Answer::Listed { .. }) && peer.list_ticket.take_if(|own| *own == ticket).is_some()
+        {
+            peer.open = Some((ticket, Question::List(None)));
+        }
         let Some((_, question)) = peer.open.take_if(|(open, _)| *open == ticket) else { return };
         peer.due = self.now.moment;
         let next = match (question, answer) {
@@ -150,13 +156,16 @@ impl Desk<'_> {
     fn start_over(&mut self, shard: ShardId, leader: Option<NodeId>) {
         let old = std::mem::take(self.peer(shard));
         let due = self.now.moment + (PAUSE_MIN * (1 << old.failures.min(8))).min(PAUSE_MAX);
-        *self.peer(shard) = Peer { leader, due, failures: old.failures + 1, ..Peer::default() };
+        *self.peer(shard) =
+            Peer { leader, due, failures: old.failures + 1, list_ticket: old.list_ticket, ..Peer::default() };
         self.leader.mirrors.unreviewed.extend(old.copies.into_keys());
     }
 
     fn send(&mut self, shard: ShardId, question: Question) {
         let (network, due) = (self.network, self.now.moment + ANSWER_WAIT_MAX);
         let (ticket, peer) = (self.leader.random.random(), self.peer(shard));
+        let ticket =
+            if question == Question::List(None) { *peer.list_ticket.get_or_insert(ticket) } else { ticket };
         let (planned, holders) =
             (network.map.placement(shard).leader, &network.roster.shards[shard.0 as usize].holders);
         let nodes = Vec::from_iter(
