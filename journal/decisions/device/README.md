@@ -31,6 +31,7 @@
 - [The page in seven languages](languages.md)
 - [Voice notes](voice-notes.md)
 - [An order has versions](order-versions.md)
+- [A lost answer goes again as it now stands](lost-answers.md)
 - [A name is written once](a-name-is-written-once.md)
 - [Corrections, withdrawals and replies](corrections.md)
 - [Receipts](receipts.md)

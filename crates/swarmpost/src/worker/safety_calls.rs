@@ -214,6 +214,12 @@ async fn correct(
 async fn send_order(client: &Handle, output: Output, number: u32, delivery: Delivery) -> anyhow::Result<()> {
     let call = client.call(ask::GetSafetyCall { number })?;
     let (row, group) = (call.row.ok_or(Error::NoMessage)?, swarmpost_client::social::parse_key(&call.key)?);
+    // If another device's earlier order has won by a wrong clock, this device posts its words again.
+    let carrier = || {
+        let now = client.call(ask::GetSafetyCall { number })?;
+        let is_repeat = now.text == call.text && now.state != Some(LineState::Received);
+        Ok::<_, Error>(now.row.filter(|_| is_repeat).unwrap_or(row))
+    };
     let wait = async |limit| {
         let deadline = tokio::time::sleep(limit);
         client.wait_saved(row, limit).await?;
@@ -224,7 +230,11 @@ async fn send_order(client: &Handle, output: Output, number: u32, delivery: Deli
         let finish = async {
             owed::flush(client, &group).await.and(client.until(is_checked).await)?;
             // Only the group's posts show whether another device has given a later order.
-            if delivery.wait && client.call(ask::HasOtherDevices {})? { client.fetch().await } else { Ok(()) }
+            if client.call(ask::HasOtherDevices {})? {
+                client.fetch().await?;
+                client.wait_saved(carrier()?, limit).await?;
+            }
+            Ok::<_, Error>(())
         };
         tokio::select! {
             finished = finish => Ok(finished?),
@@ -232,6 +242,7 @@ async fn send_order(client: &Handle, output: Output, number: u32, delivery: Deli
         }
     };
     delivery.attempt(client, wait).await?;
+    let row = carrier()?;
     let (call, line) = (client.call(ask::GetSafetyCall { number })?, client.call(ask::GetLine { row })?);
     let is_admin = client.call(ask::SpeaksForGroup { key: group })?;
     let next = match line.state {

@@ -142,6 +142,18 @@ impl Gate for Tx<'_> {
     fn unproved_loss(&self, shard: ShardId) -> Result<Option<Stub>> {
         Ok(self.groups().unproved_stubs()?.remove(&shard))
     }
+
+    fn is_order(&self, letter: &Listed) -> Result<bool> {
+        self.safety_calls().has_letter(&letter.record)
+    }
+
+    fn stand_in_for(&self, letter: &Listed) -> Result<()> {
+        self.safety_calls().stand_in_for(&letter.record)
+    }
+
+    fn prepare_notice(&self, mailbox: &MailboxId, id: MessageId) -> Result<bool> {
+        self.safety_calls().take_lost_notice(mailbox, id)
+    }
 }
 
 impl Incoming<'_> {

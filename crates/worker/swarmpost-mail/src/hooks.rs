@@ -3,7 +3,7 @@
 use swarmpost_base::{MailboxId, PublicKey, ShardId};
 use swarmpost_envelope::Address;
 use swarmpost_map::{Epochs, Map};
-use swarmpost_store::{Mailbox, Record};
+use swarmpost_store::{Keys, Mailbox, Record};
 use swarmpost_wire::custody::Stub;
 use swarmpost_wire::mail::{Page, Room};
 
@@ -77,7 +77,15 @@ impl Feature for RollCalls {
     }
 
     fn reached_end(&self, tx: &Tx, mailbox: &Mailbox, page: &Page) -> Result<()> {
-        self.page_came(tx, mailbox, page)
+        self.page_came(tx, mailbox, page)?;
+        match mailbox.keys {
+            Keys::Group(group) => tx.safety_calls().note_group_read(&group),
+            _ => tx.safety_calls().review_answers_if_alone(None),
+        }
+    }
+
+    fn map_checked(&self, tx: &Tx, map: &Map) -> Result<()> {
+        tx.safety_calls().review_answers_if_alone(Some(map))
     }
 }
 

@@ -73,6 +73,8 @@ pub(crate) enum Kind {
     CourierTrip,
     CallOutset,
     UncountedOrder,
+    OrderGivenHere,
+    AnswerInCustody,
 }
 
 impl<T: Serialize + DeserializeOwned> Table<T> {

@@ -26,6 +26,14 @@ const SURVEY_DEBT_MAX: Duration = Duration::from_secs(10);
 /// The unclaimed parts that a mailbox takes in a day, however small its quota.
 const UNCLAIMED_BYTES_MIN: u64 = 10 * MESSAGE_BYTES_MAX as u64;
 
+/// When mail that is handed over was first saved.
+#[derive(Clone, Copy)]
+pub(super) enum FirstSaved {
+    BeforeLoss(swarmpost_base::WallTime),
+    /// After the shard had gone on without its swarm, which knew of no removal since. So readers judge it as new mail.
+    WhileCutOff(swarmpost_base::WallTime),
+}
+
 /// Why an item was not stored.
 pub(super) enum Stop {
     Refused(Refusal),
@@ -221,14 +229,17 @@ impl Desk<'_> {
         mailbox: &MailboxId,
         item: &Item,
         places: Vec<Place>,
-        first_saved: Option<swarmpost_base::WallTime>,
+        first_saved: Option<FirstSaved>,
     ) -> Result<Place, Stop> {
         let parts = self.claim_parts(mailbox, item.id, places)?;
         self.pay_if_new(mailbox)?;
         let number = self.last_number(mailbox, item.kind.lane()) + 1;
         let random = self.leader.random.random();
         let tag = match (item.kind.lane(), first_saved) {
-            (Lane::Main, Some(at)) => Tag::handed_over(at, u64::from_le_bytes(random)),
+            (Lane::Main, Some(FirstSaved::BeforeLoss(at))) => {
+                Tag::handed_over(at, u64::from_le_bytes(random))
+            }
+            (Lane::Main, Some(FirstSaved::WhileCutOff(at))) => Tag::dated(at, u64::from_le_bytes(random)),
             (Lane::Main, None) => Tag::dated(self.now.wall, u64::from_le_bytes(random)),
             (Lane::Bulk, _) => Tag(random),
         };
@@ -258,7 +269,8 @@ impl Desk<'_> {
         match item.kind {
             ItemKind::Head { .. } | ItemKind::LabelledHead { .. } => {
                 let is_short = parts.is_empty() && bytes <= Room::SHORT_BYTES_MAX;
-                let free = if is_short { self.free_bytes_with(mailbox, Room::reserve(quota)) } else { free };
+                let free =
+                    if is_short { self.free_bytes_with(mailbox, Some(Room::reserve(quota))) } else { free };
                 bytes + parts.iter().map(|part| u64::from(part.bytes)).sum::<u64>() <= free
             }
             ItemKind::Part { index } => {
@@ -279,7 +291,7 @@ impl Desk<'_> {
         let uncounted = self.rules().mailbox_bytes_max.saturating_mul(if self.is_healing() { 2 } else { 1 });
         let dropped = self.ledger.mailbox(mailbox).map(|it| it.dropped.excess(uncounted, self.replicas));
         let dropped = dropped.unwrap_or(0);
-        self.free_bytes_with(mailbox, 0).saturating_sub(dropped)
+        self.free_bytes_with(mailbox, None).saturating_sub(dropped)
     }
 
     /// Lost mail that goes again may be some that its reader had dropped. It must not keep new mail out.
@@ -287,13 +299,15 @@ impl Desk<'_> {
         self.custody().is_some_and(|it| it.epochs.is_healing(self.network.roster.time()))
     }
 
-    fn free_bytes_with(&self, mailbox: &MailboxId, reserve: u64) -> u64 {
+    /// Only a short message has a `reserve`. A lost one has the room of new mail too, since its sender's waits behind it.
+    fn free_bytes_with(&self, mailbox: &MailboxId, reserve: Option<u64>) -> u64 {
         let proposed = self.leader.draft.tail(mailbox).map_or(0, |tail| tail.charge);
-        let quotas = if self.is_healing() && self.origin == Origin::New { 2 } else { 1 };
+        let quotas =
+            if self.is_healing() && (self.origin == Origin::New || reserve.is_some()) { 2 } else { 1 };
         self.rules()
             .mailbox_bytes_max
             .saturating_mul(quotas)
-            .saturating_add(reserve)
+            .saturating_add(reserve.unwrap_or(0))
             .saturating_sub(self.ledger.mailbox(mailbox).map_or(0, |mailbox| mailbox.bytes()) + proposed)
     }
 

@@ -1,11 +1,12 @@
 //! Taking the mail that a member hands over from a log which it has set aside.
 
 use swarmpost_base::Extras;
+use swarmpost_map::Date;
 use swarmpost_wire::custody::{EPOCHS, STUB};
 use swarmpost_wire::mail::{NotSaved, Refusal, Reply};
 use swarmpost_wire::record::RecordId;
 
-use super::judge::Stop;
+use super::judge::{FirstSaved, Stop};
 use super::{Asker, Desk, Held, Origin};
 use crate::hand_over::{OldMail, Parcel};
 use crate::ledger::{Fault, Print};
@@ -50,7 +51,7 @@ impl Desk<'_> {
 
     /// It has been called saved, so no quota or ration keeps it out. A post needs the record that it was sealed for, or a descendant.
     fn take_old_mail(&mut self, mail: &OldMail) -> Result<(), Stop> {
-        let OldMail { mailbox, record: (number, tag), item, saved_at, .. } = mail;
+        let OldMail { mailbox, record: (number, tag), item, saved_at, lost_in, .. } = mail;
         let expired = self.ledger.expired().main.max(self.leader.draft.expired.main);
         let back_at = self.ledger.returned().index_of(Print::of(mailbox, item.id));
         let is_outlived = back_at.is_some_and(|index| index <= expired);
@@ -76,7 +77,15 @@ impl Desk<'_> {
         };
         if is_in_line || held.is_lock() || held.check_post(None, None).is_ok() {
             let parts = self.parts_of(mailbox, item)?;
-            self.append(mailbox, item, parts, Some(*saved_at))?;
+            let loss =
+                self.custody().and_then(|it| it.epochs.listed().iter().find(|it| it.name == *lost_in)?.start);
+            let first_saved = match loss {
+                Some(loss) if loss.at.is_known() && loss.at < Date::of(*saved_at) => {
+                    FirstSaved::WhileCutOff(*saved_at)
+                }
+                _ => FirstSaved::BeforeLoss(*saved_at),
+            };
+            self.append(mailbox, item, parts, Some(first_saved))?;
         }
         Ok(())
     }

@@ -210,3 +210,26 @@ fn the_receipt_for_a_correction_follows_an_answer_that_was_waiting() {
     org.visit(amina);
     assert_eq!(org.first_on_board().version, Some(2));
 }
+
+#[test]
+fn a_board_is_dated_no_later_than_its_fetch_was_asked_for_or_its_last_answer_was_saved() {
+    let (mut org, [amina]) = Org::of(6300, 1);
+    let caller = org.registrar;
+    org.call_roll();
+    org.visit(amina);
+    org.world.set_receive(caller, Receive::Push);
+    org.world.set_online(caller, true);
+    org.world.run(Duration::from_mins(1));
+    let before = clock(&org.world);
+    org.world.command(amina, |tx| tx.safety_calls().answer(1, &help("Two hurt"))).unwrap();
+    org.world.set_online(amina, true);
+    // The push waits for the device to wake, and says nothing of what was saved meanwhile.
+    org.world.stall_worker(caller, Duration::from_secs(20));
+    let call = org.world.command(caller, |tx| tx.safety_calls().show(1)).unwrap();
+    assert_eq!(call.in_need, 1);
+    assert!(
+        (before..before + Duration::from_secs(10)).contains(&call.as_of.unwrap()),
+        "{:?} after {before:?}",
+        call.as_of
+    );
+}

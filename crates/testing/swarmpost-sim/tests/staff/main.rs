@@ -15,6 +15,7 @@ mod in_force;
 mod left_open;
 mod letters;
 mod losses;
+mod lost_roll_calls;
 mod outsiders;
 mod posters;
 mod revising;
@@ -28,6 +29,7 @@ mod undoing;
 mod versions;
 mod waking;
 mod who_is_out;
+mod wrong_clocks;
 
 use std::time::Duration;
 

@@ -3,6 +3,7 @@
 use swarmpost_client::social::NeedKind;
 
 use super::calls_for_help::help;
+use super::devices::link;
 use super::*;
 
 const NORTH: &str = "Leave by the north road";
@@ -100,4 +101,19 @@ fn only_the_last_words_of_a_caller_who_has_gone_are_shown_as_urgent() {
     let needs = org.world.look(amina, |tx| tx.needs()).into_iter().map(|need| (need.count, need.text));
     assert_eq!(Vec::from_iter(needs), [(1, "Roll call, corrected: Stay indoors".to_owned())]);
     assert!(org.line(amina, org.key(amina, TEAM), &format!("Roll call: {NORTH}")).unwrap().superseded);
+}
+
+#[test]
+fn a_callers_latest_call_is_the_same_on_each_device_although_an_earlier_one_was_saved_later() {
+    let (mut org, [_]) = Org::of(6301, 1);
+    let laptop = org.registrar;
+    let phone = link(&mut org, laptop).unwrap();
+    org.world.command(laptop, |tx| tx.safety_calls().start(&tx.look_up("all-staff")?, NORTH)).unwrap();
+    org.world.run(Duration::from_mins(5));
+    org.world.command(phone, |tx| tx.safety_calls().start(&tx.look_up(TEAM)?, "Stay indoors")).unwrap();
+    for device in [phone, laptop, phone] {
+        org.visit(device);
+        org.world.run(Duration::from_mins(1));
+        assert_eq!(org.calls(device)[0].text.as_deref(), Some("Stay indoors"));
+    }
 }

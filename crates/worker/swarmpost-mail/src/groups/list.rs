@@ -223,7 +223,7 @@ impl Groups<'_> {
         let (tx, mailbox) = (self.0, task.request.mailbox);
         let (list, held) = (self.list()?, self.list_record()?);
         let is_damaged = pages.first().is_some_and(|page| page.lacking != Shelves::default());
-        let now = pages.last().and_then(RecordPage::time).unwrap_or(tx.wall());
+        let now = pages.last().and_then(RecordPage::time);
         let after = |base: Held| {
             let record = pages.first()?.record.clone()?;
             Some(base.followed_by(record, pages.into_iter().flat_map(|page| page.slots)))
@@ -257,7 +257,8 @@ impl Groups<'_> {
             return Ok(());
         }
         if task.wants_time {
-            tx.date_decisions(now, &list.state(&next))?;
+            tx.date_decisions(now.unwrap_or(tx.wall()), &list.state(&next))?;
+            tx.safety_calls().date_orders(now)?;
         }
         self.align_names()?;
         tx.settle_names()?;

@@ -110,4 +110,13 @@ pub(crate) trait Gate {
 
     /// Proof of a loss that a shard has yet to own to.
     fn unproved_loss(&self, shard: ShardId) -> Result<Option<Stub>>;
+
+    /// Whether a letter is a roll call's order, which waits for no allowance.
+    fn is_order(&self, letter: &Listed) -> Result<bool>;
+
+    /// Queues whatever must go in place of a lost letter whose file has been deleted.
+    fn stand_in_for(&self, letter: &Listed) -> Result<()>;
+
+    /// [`Gate::prepare_resend`], for a lost notice.
+    fn prepare_notice(&self, mailbox: &MailboxId, id: MessageId) -> Result<bool>;
 }

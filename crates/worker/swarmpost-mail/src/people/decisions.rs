@@ -27,7 +27,7 @@ struct Decided {
     at: WallTime,
 }
 
-fn differ(one: WallTime, other: WallTime) -> bool {
+pub(crate) fn differ(one: WallTime, other: WallTime) -> bool {
     (one - other).max(other - one) > ERROR_MAX
 }
 
@@ -36,7 +36,7 @@ fn version(fact: &Fact) -> (u64, WallTime) {
 }
 
 /// The time of a decision that was made `at` this time by a clock that says `own` when the network's says `now`.
-fn corrected(at: WallTime, own: WallTime, now: WallTime) -> WallTime {
+pub(crate) fn corrected(at: WallTime, own: WallTime, now: WallTime) -> WallTime {
     match differ(own, now) {
         false if at <= own => at,
         true if at <= own => WallTime(now.0.saturating_sub(own.0 - at.0)),
@@ -61,7 +61,7 @@ impl Tx<'_> {
     }
 
     pub(crate) fn has_undated_decisions(&self) -> Result<bool> {
-        Ok(!UNDATED.is_empty(self)?)
+        Ok(!UNDATED.is_empty(self)? || self.safety_calls().has_undated_orders()?)
     }
 
     /// Whether the list must be read for them before it is written. A device that has a peer which it does not know

@@ -3,7 +3,7 @@
 pub(crate) mod account;
 mod blocked;
 pub(crate) mod contacts;
-mod decisions;
+pub(crate) mod decisions;
 pub(crate) mod locks;
 pub(crate) mod moved_names;
 pub(crate) mod names;

@@ -25,11 +25,7 @@ impl Tx<'_> {
         let marked =
             if is_strangers { Vec::new() } else { self.db.messages().unread_urgent(conversation)? };
         let sound = move |row| match self.intact(row)? {
-            Some(record)
-                if self.staff().doubts(&record)?
-                    || self.is_revised(conversation, &record)?
-                    || self.safety_calls().is_past(&record)? =>
-            {
+            Some(record) if self.staff().doubts(&record)? || self.is_revised(conversation, &record)? => {
                 Ok(None)
             }
             _ => Ok(Some(row)),

@@ -52,7 +52,7 @@ pub(crate) enum Stands {
     Whole,
     /// A correction has replaced its words.
     FileOnly,
-    /// A correction has replaced its words, and it had no file.
+    /// A correction has replaced its words, and it had no file. Or it is an order that no longer stands.
     Nothing,
     Withdrawn,
 }
@@ -140,6 +140,9 @@ fn has_file(record: &Record) -> bool {
 impl Tx<'_> {
     /// What its author's later letters have left of one.
     pub(crate) fn what_stands(&self, conversation: &PublicKey, record: &Record) -> Result<Stands> {
+        if self.safety_calls().is_past(record)? {
+            return Ok(Stands::Nothing);
+        }
         let successor = Version::of(*conversation, record).successor(self, Reach::OnItsWay)?;
         Ok(Stands::under(successor, has_file(record)))
     }

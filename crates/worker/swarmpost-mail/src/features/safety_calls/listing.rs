@@ -3,7 +3,7 @@
 use data_encoding::HEXLOWER;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::WallTime;
-use swarmpost_wire::mail::Refusal;
+use swarmpost_wire::mail::{Refusal, Tag};
 
 use super::replies::Given;
 use super::versions::Order;
@@ -26,7 +26,7 @@ pub struct SafetyCall {
     pub from_name: Option<String>,
     /// Whether the worker is the caller.
     pub yours: bool,
-    /// By the caller's clock, or on their other devices by the swarm's.
+    /// By the caller's clock. On their other devices it is no later than the swarm's.
     pub called_at: WallTime,
     /// It names the words in force, for [`SafetyCalls::answer_version`].
     pub version: String,
@@ -143,6 +143,17 @@ impl SafetyCalls<'_> {
         line.map_or_else(|| self.0.staff().has_revoked(&call.caller), |line| Ok(line.doubt.is_some()))
     }
 
+    /// A read vouches for when it was asked, or for when its last item was saved, and not for when it came: the device
+    /// may have slept in between.
+    fn answers_as_of(self) -> Result<Option<WallTime>> {
+        let (tx, own) = (self.0, self.0.identity().mailbox());
+        let (came_at, Some(asked_at)) = (tx.last_sync()?, tx.incoming().complete_to(&own)?) else {
+            return tx.last_sync();
+        };
+        let last = tx.db.mailboxes().find(&own)?.and_then(|own| Tag(own.cursor.tag).credible_date(tx.wall()));
+        Ok(came_at.min(last.max(Some(asked_at))))
+    }
+
     fn line_of(self, order: &Order) -> Result<Option<Line>> {
         order.post().map(|post| self.0.line(post.clone())).transpose()
     }
@@ -198,7 +209,7 @@ impl SafetyCalls<'_> {
             file: line.as_ref().and_then(|line| line.file.clone()),
             text: line.map(|line| words_of(&line.text).to_owned()),
             open: !is_answered && !closed && replaced_by.is_none() && !ended && self.is_heeded(call)?,
-            as_of: if yours { tx.last_sync()? } else { None },
+            as_of: if yours { self.answers_as_of()? } else { None },
             answer,
             in_need: if yours { self.count_in_need(call)? } else { 0 },
         })

@@ -5,10 +5,12 @@
 mod board;
 mod called;
 mod carrying;
+mod clocks;
 mod heard;
 mod job;
 mod judging;
 mod listing;
+mod lost;
 mod released;
 mod replies;
 mod sending;
@@ -171,7 +173,7 @@ impl Label {
     }
 
     fn of(record: &Record) -> Option<Self> {
-        let Body::Chat { label, .. } = &record.body else { return None };
+        let (Body::Chat { label, .. } | Body::FileDeleted { label, .. }) = &record.body else { return None };
         Self::parse(label.as_deref(), record.written_at)
     }
 }
@@ -198,6 +200,7 @@ impl SafetyCalls<'_> {
         let id = self.sealed(self.0.random_id().0);
         self.note_start(id)?;
         let version = self.next_version(group, Step::Start)?;
+        self.note_given(*group, id, version)?;
         self.post(group, Label { id, is_first: true, version, closes: None }, order.into())?;
         Ok(self.get((self.0.identity().address(), id))?.ok_or(InputError::NotAdmin)?.number)
     }
@@ -244,6 +247,7 @@ impl SafetyCalls<'_> {
     fn advance(self, number: u32, step: Step, words: Wording) -> Result<()> {
         let call = self.own_with_order(number)?;
         let version = self.next_version(&call.group, step)?;
+        self.note_given(call.group, call.id, version)?;
         self.post(&call.group, Label::later(&call, &self.order(&call)?, version), words)
     }
 
@@ -290,13 +294,16 @@ impl SafetyCalls<'_> {
         let (known, is_own) = (self.get(key)?, caller == tx.identity().address());
         if tx.group(group)?.is_none() {
             return Ok(());
-        } else if !self.could_call(group, &caller, head.map(|head| head.arrival.number))? {
+        } else if !self.could_call(group, record, label.version, head.map(|head| head.arrival.number))? {
             return self.note_uncounted(group, &caller, &label);
         }
         let is_strangers = self.is_strangers(group, &caller)?;
         let is_first = known.as_ref().is_none_or(|call| call.is_deleted);
-        // The worker's latest call is the one that commands mean, whatever the clock of the device that made it.
-        let at = record.saved_at.filter(|_| is_own).unwrap_or(record.written_at);
+        // The worker's latest call is the one that commands mean. It may have waited for a link, or its clock be fast.
+        let at = match record.saved_at.filter(|_| is_own) {
+            Some(saved_at) => saved_at.min(label.version.time()),
+            None => record.written_at,
+        };
         let mut call = known.map_or_else(|| self.new_call(key, *group, at), Ok)?;
         (call.group, call.called_at, call.is_deleted) = (*group, call.called_at.min(at), false);
         let before = self.order(&call)?.in_force().map(|it| it.since);
@@ -317,9 +324,15 @@ impl SafetyCalls<'_> {
         }
     }
 
-    /// Whether somebody's post with this `number` counts in a call.
-    fn could_call(self, group: &PublicKey, caller: &Address, number: Option<u64>) -> Result<bool> {
-        let (tx, groups) = (self.0, self.0.groups());
+    /// Whether a post with this `number` counts in a call.
+    fn could_call(
+        self,
+        group: &PublicKey,
+        post: &Record,
+        version: Version,
+        number: Option<u64>,
+    ) -> Result<bool> {
+        let (tx, groups, caller) = (self.0, self.0.groups(), &Address(post.from));
         if tx.speaks_for(group, caller)? {
             return Ok(true);
         }
@@ -333,7 +346,9 @@ impl SafetyCalls<'_> {
                     && !groups.was_demoted_before(group, caller, number)?,
             )
         };
-        Ok(groups.was_demoted_after(group, caller, number)? || has_gone()?)
+        Ok(groups.was_demoted_after(group, caller, number)?
+            || has_gone()?
+            || groups.was_demoted_before(group, caller, number)? && self.may_have_been_lost(post, version)?)
     }
 
     /// A group becomes a request if whoever added the worker is revoked, and its other admins are no strangers for that.

@@ -221,7 +221,7 @@ impl SafetyCalls<'_> {
         self.give(answer, stamp, call.clone()).and_then(|()| self.withhold_if_revoked(&call))
     }
 
-    fn withhold_if_revoked(self, call: &Call) -> Result<()> {
+    pub(super) fn withhold_if_revoked(self, call: &Call) -> Result<()> {
         let staff = self.0.staff();
         let is_revoked = staff.has_revoked(&call.caller)? || staff.is_revoked_unlisted(&call.caller)?;
         if is_revoked { self.withhold(call) } else { Ok(()) }
@@ -257,6 +257,7 @@ impl SafetyCalls<'_> {
     /// Hears that this device has read all that the others have told it. One of them may have said "safe" before it
     /// knew of every call that the call for help went to, or have asked for help before it knew of every "safe".
     pub(crate) fn align_answers(self) -> Result<()> {
+        self.review_answers(None)?;
         if let Some(need) = self.standing_need()? {
             return self.spread_late(need);
         }
@@ -399,6 +400,7 @@ impl SafetyCalls<'_> {
             // The visit may be about to end, and the answer has just shown that the device is online.
             self.queue_reply(&call, None).and_then(|()| self.send_at_once(&call))?;
         }
+        self.note_in_custody((unsent.to, unsent.reply.call), given)?;
         tx.devices().note_answer((unsent.to, unsent.reply.call))?;
         tx.groups().note_saved_safety_reply(unsent.to, id, unsent.reply)
     }
@@ -411,13 +413,14 @@ impl SafetyCalls<'_> {
             Some(earlier) if !earlier.awaits_reinstatement() => earlier.leaves_at,
             _ => tx.wall() + tx.random(|random| random.random_range(Duration::ZERO..DELAY_MAX)),
         };
+        let id = self.new_reply_id(call, given.as_ref());
         let word = match given {
             Some(given) if given.has_details() => Word::Salted(given, tx.random(|random| random.random())),
             Some(given) => Word::Answer(given),
             None => Word::receipt(self.order(call)?.to_name()),
         };
         let reply = Reply { call: call.id, word };
-        self.put_unsent(&Unsent { to: call.caller, id: tx.random_id(), reply, leaves_at, refusal: None })
+        self.put_unsent(&Unsent { to: call.caller, id, reply, leaves_at, refusal: None })
     }
 
     pub(super) fn send_at_once(self, call: &Call) -> Result<()> {

@@ -54,8 +54,13 @@ impl Version {
     }
 
     /// Whether it takes the place of its caller's earlier orders in other calls. A closing gives no order.
-    fn replaces_calls(self) -> bool {
+    pub fn replaces_calls(self) -> bool {
         self.step().is_some() && self.0 & 3 != Step::Closing as u64
+    }
+
+    /// Whether it came from [`Version::closed`].
+    pub fn is_closed_words(self) -> bool {
+        self.replaces_calls() && self.step() == Some(Step::Closing)
     }
 
     pub fn time(self) -> WallTime {
@@ -125,7 +130,7 @@ impl Order {
         named.into_iter().any(|named| self.asking().next_back().is_none_or(|it| it.is_seen_in(named)))
     }
 
-    fn has_superseded(&self, version: Version) -> bool {
+    pub fn has_superseded(&self, version: Version) -> bool {
         self.in_force().is_some_and(|it| version < it.since)
     }
 
@@ -203,18 +208,26 @@ impl SafetyCalls<'_> {
         Ok(all)
     }
 
-    /// It is above all that the worker is known to have posted in a group's calls, whatever this clock says.
-    pub(super) fn next_version(self, group: &PublicKey, step: Step) -> Result<Version> {
-        let (tx, mut time) = (self.0, self.0.wall().0);
-        for call in CALLS.all(tx)? {
-            if (call.caller, call.group) == (tx.identity().address(), *group)
-                && call.posts.last().is_some_and(|(last, _)| last.time().0 >= time)
+    /// The highest that the worker is known to have posted in a group's calls.
+    pub(super) fn last_version(self, group: &PublicKey) -> Result<Version> {
+        let mut calls = CALLS.all(self.0)?;
+        calls.retain(|call| (call.caller, call.group) == (self.0.identity().address(), *group));
+        calls.sort_by_key(|call| call.posts.last().map(|(last, _)| *last));
+        let mut highest = Version::FIRST;
+        for call in calls.iter().rev() {
+            if call.posts.last().is_some_and(|(last, _)| *last > highest)
                 // A post that was cancelled too late has reached the members.
-                && let Some((last, _)) = self.posts_but(&call, &[Void::ShutOut])?.pop()
+                && let Some((last, _)) = self.posts_but(call, &[Void::ShutOut])?.pop()
             {
-                time = time.max(last.time().0 + 1);
+                highest = highest.max(last);
             }
         }
+        Ok(highest)
+    }
+
+    /// It is above that, whatever this clock says.
+    pub(super) fn next_version(self, group: &PublicKey, step: Step) -> Result<Version> {
+        let (tx, time) = (self.0, self.0.wall().0.max(self.last_version(group)?.time().0 + 1));
         let time = time.clamp((Version::BARE_TIME_MAX >> Version::TIME_SHIFT) + 1, Version::BARE_TIME_MAX);
         let apart = tx.random(|random| random.random::<u16>()) & !3;
         Ok(Version(time << Version::TIME_SHIFT | u64::from(apart) | step as u64))
@@ -279,24 +292,6 @@ impl SafetyCalls<'_> {
             && (order.has_superseded(version)
                 || order.is_seen_in(call.answers.versions())
                 || self.replacement(&call, &order, &CALLS.all(self.0)?)?.is_some()))
-    }
-
-    /// A lost order must not come back without the words that have replaced it, which may be lost too. So those are posted
-    /// again, unless this device wrote them and will do that anyway. Returns whether the order may go.
-    pub(crate) fn prepare_resend(self, record: &Record) -> Result<bool> {
-        let Some(Label { id, version, .. }) = Label::of(record) else { return Ok(true) };
-        let Some(call) = self.get((Address(record.from), id))? else { return Ok(true) };
-        let (order, all) = (self.order(&call)?, CALLS.all(self.0)?);
-        let latest = match self.replacement(&call, &order, &all)? {
-            Some(number) => all.iter().find(|it| it.number == number).unwrap_or(&call),
-            None if order.has_superseded(version) => &call,
-            None => return Ok(true),
-        };
-        let order = self.order(latest)?;
-        let Some(post) = order.post() else { return Ok(false) };
-        let label = Label::later(latest, &order, order.version());
-        let repeat = || self.repeat(&latest.group, label, post);
-        Ok(post.outgoing || self.0.unless_rejected(repeat)?.is_some())
     }
 
     /// Whether a message is an order that no longer stands.

@@ -58,16 +58,25 @@ impl Custody<'_> {
                 Some(message) if dummy_at(place).is_none() => {
                     let is_wanted = !is_in_doubt || tx.db.outbox().get(message.row)?.is_some();
                     let goes_again = is_whole && is_wanted && tx.gate().prepare_resend(message)?;
+                    if is_wanted && !is_whole {
+                        tx.gate().stand_in_for(message)?;
+                    }
                     if goes_again || !tx.gate().is_needless(message)? {
                         self.requeue_message(place, message, goes_again)?
                     }
                 }
+                None if dummy_at(place).is_none()
+                    && !tx.gate().prepare_notice(&saved.mailbox, saved.item)? =>
+                {
+                    StubId::at(place).map_or(Ok(()), |id| tx.db.stubs().remove(id))?
+                }
                 _ if is_whole => self.queue_unlisted(place, saved)?,
                 _ => {}
             }
-            // Later texts wait for a long one, so it cannot wait as a file does. Its dummy must look the same.
+            // Later texts wait for a long one, so it cannot wait as a file does. Nor can an order. Its dummy must look the same.
             if let Some((message, queued)) = message.zip(tx.db.outbox().at(place)?)
-                && tx.is_long_text(message.row)?
+                && (tx.is_long_text(message.row)?
+                    || stored::parts(&message.record) > 0 && tx.gate().is_order(&message)?)
             {
                 tx.db.outbox().hurry(queued.row)?;
             }
