@@ -96,7 +96,7 @@ fn pack(session: &Session, path: &Path, mebibytes: u32) -> anyhow::Result<()> {
     file.write_synced(&packed.file).and_then(|()| file.replace(&path)).with_context(failure)?;
     swarmpost_system::sync(folder).with_context(failure)?;
 
-    let ask::PackedFile { messages, answers, left, is_map_old, .. } = packed;
+    let ask::PackedFile { messages, answers, left, needs_link, is_map_old, .. } = packed;
     let mut text = format!(
         "{name} has {}{}, and asks for your mail. It is {}. Give it to the driver.",
         count(messages, "message"),
@@ -109,11 +109,14 @@ fn pack(session: &Session, path: &Path, mebibytes: u32) -> anyhow::Result<()> {
             count(left, "message")
         );
     }
+    if needs_link > 0 {
+        text += &format!("\n{}", waits_for_link(needs_link));
+    }
     if is_map_old {
         text +=
             "\nThis device's map of the network is old or missing, so this trip may bring only a newer one.";
     }
-    let fields = json!({ "bytes": packed.file.len(), "messages": messages, "answers": answers, "left": left, "is_map_old": is_map_old });
+    let fields = json!({ "bytes": packed.file.len(), "messages": messages, "answers": answers, "left": left, "needs_link": needs_link, "is_map_old": is_map_old });
     session.output.result("packed", &fields, text)
 }
 
@@ -182,14 +185,27 @@ fn account(opened: &Opened) -> String {
 
 /// For `status` too.
 pub fn describe(delay: &Delay) -> String {
-    let mail = match delay.complete_to {
+    let mut text = match delay.complete_to {
         Some(at) => format!("Your mail is complete up to {}.", time(at)),
         None => "Your mail has yet to be read to its end.".to_owned(),
     };
-    let unconfirmed = delay
-        .unconfirmed_since
-        .map(|at| format!(" What you have written since {} is not all saved.", time(at)));
-    mail + &unconfirmed.unwrap_or_default()
+    if let Some(at) = delay.unconfirmed_since {
+        text += &format!(" What you have written since {} is not all saved.", time(at));
+    }
+    if delay.answers_unsaved > 0 {
+        text += " Your answer to a roll call is not saved yet; the next file has it.";
+    }
+    if delay.needs_link > 0 {
+        text += &format!(" {}", waits_for_link(delay.needs_link));
+    }
+    text
+}
+
+fn waits_for_link(posts: u64) -> String {
+    format!(
+        "No file can take {}, since this device must first change the group by a link.",
+        count(posts, "post")
+    )
 }
 
 fn and_answers(answers: u64) -> String {

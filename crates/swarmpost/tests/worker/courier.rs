@@ -38,7 +38,7 @@ fn a_roll_call_crosses_a_blackout() {
     assert_eq!((&opened["saved"], &opened["received"]), (&json!(1), &json!(2)));
     assert_eq!(
         amina.status()["courier"],
-        json!({ "complete_to": opened["complete_to"], "unconfirmed_since": null })
+        json!({ "complete_to": opened["complete_to"], "unconfirmed_since": null, "answers_unsaved": 0, "needs_link": 0 })
     );
     assert_eq!(contents(second.iter().find(|line| line["text"] == "the list").unwrap()), data);
 

@@ -8,6 +8,7 @@ use swarmpost_wire::mail::{Item, Op};
 use swarmpost_wire::record::{Known, RecordId};
 
 use crate::letters::gate::{Gate, Posting};
+use crate::letters::outgoing::Carrier;
 use crate::letters::take::Arrival;
 use crate::social::{self, Route};
 use crate::{Incoming, Outgoing, Result, Row, Tx, Way};
@@ -180,13 +181,25 @@ impl Incoming<'_> {
 }
 
 impl Outgoing<'_> {
-    /// Whether what waits for a mailbox can go now. Only a group's posts may not, a new device's first mail, and the
-    /// first under somebody else's timer.
+    /// Whether what waits for a mailbox can go now, by a link.
     pub fn way(&self, mailbox: &MailboxId) -> Result<Way> {
-        Ok(match self.0.groups().route(mailbox)? {
+        self.way_by(Carrier::Link, mailbox)
+    }
+
+    /// The one judge of that. Only a group's posts may not go, a new device's first mail, and the first under somebody
+    /// else's timer.
+    pub(crate) fn way_by(&self, carrier: Carrier, mailbox: &MailboxId) -> Result<Way> {
+        let groups = self.0.groups();
+        Ok(match groups.route(mailbox)? {
+            // A link puts a new timer in the record first, so that all members get it. A carried post brings its own.
+            Some(Route::Open(..))
+                if carrier == Carrier::Link && groups.timer_to_be(&mailbox.0)?.is_some() =>
+            {
+                Way::Wait
+            }
             None | Some(Route::Open(..)) if self.0.locks().holds_up_list()? => Way::Wait,
             // The list has the timers, and a letter that left without its own would stay for good.
-            None | Some(Route::Open(..)) if self.0.groups().awaits_list()? => Way::Wait,
+            None | Some(Route::Open(..)) if groups.awaits_list()? => Way::Wait,
             None | Some(Route::Open(..)) if !self.0.are_names_settled()? => Way::Wait,
             None if self.0.timers().hold_up(mailbox)? => Way::Wait,
             None | Some(Route::Open(..)) => Way::Open,

@@ -1,7 +1,7 @@
 //! What a read that a courier carries is sent after its pages: parts, for as long as there is room.
 
 use swarmpost_base::WallTime;
-use swarmpost_base::limits::BATCH_ITEMS_MAX;
+use swarmpost_base::limits::{BATCH_ITEMS_MAX, PART_BYTES_MAX};
 use swarmpost_wire::courier::{COLLECTED_RANGES_MAX, Collect};
 use swarmpost_wire::mail::{ItemKind, PartRange, Reply};
 
@@ -37,16 +37,32 @@ impl Collecting {
             }
             _ => None,
         });
-        self.announced.extend(files.filter(PartRange::is_valid).take(BATCH_ITEMS_MAX - self.announced.len()));
+        self.announced.extend(files.filter(PartRange::is_valid));
+        self.announced.sort_by_key(|range| range.count);
+        self.announced.truncate(BATCH_ITEMS_MAX);
         match next {
             Next::Last(page) if !self.asked.is_empty() || !self.announced.is_empty() => {
-                self.announced.sort_by_key(|range| range.count);
-                let small = self.announced.partition_point(|range| range.count <= SMALL_PARTS_MAX);
-                self.announced.splice(small..small, self.asked.drain(..));
-                *task = Task::Parts(self.announced.drain(..).map(|range| (range, None)).collect());
+                *task = Task::Parts(self.take_ranges().into_iter().map(|range| (range, None)).collect());
                 Next::More(page)
             }
             next => next,
         }
+    }
+
+    /// Small files come first. Those that were asked for then have half of the room, in their reader's order, and all
+    /// the rest go by size. So a large file neither holds up a new one nor waits for good.
+    fn take_ranges(&mut self) -> Vec<PartRange> {
+        let mut first = std::mem::take(&mut self.announced);
+        let mut rest = first.split_off(first.partition_point(|range| range.count <= SMALL_PARTS_MAX));
+        let (mut share, mut asked) = ((self.bytes / 2 / PART_BYTES_MAX) as u16, Vec::new());
+        for range in self.asked.drain(..) {
+            let count = range.count.min(share);
+            share -= count;
+            first.push(PartRange { count, ..range });
+            asked.push(PartRange { first: range.first + count, count: range.count - count, ..range });
+        }
+        rest.splice(..0, asked);
+        rest.sort_by_key(|range| range.count);
+        first.into_iter().chain(rest).filter(|range| range.count > 0).collect()
     }
 }

@@ -2,8 +2,10 @@
 
 mod changes;
 mod costs;
+mod leaving;
 mod members;
 mod posts;
+mod room;
 mod untold;
 mod weeks;
 

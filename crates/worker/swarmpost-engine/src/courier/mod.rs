@@ -10,7 +10,7 @@ use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::limits::ONION_KEY_PERIOD;
 use swarmpost_base::{MailboxId, Now, Random, codec};
-use swarmpost_mail::courier::{Answer, CourierError, Opened, Order, Stage};
+use swarmpost_mail::courier::{Answer, CourierError, Opened, Order, Plan, Stage};
 use swarmpost_mail::{Error, Result, Tx};
 use swarmpost_map::{Duty, Map};
 use swarmpost_onion::{Hop, Path, ReplyKeys, open_collected, seal_ahead};
@@ -36,6 +36,8 @@ pub struct Packed {
     pub answers: u64,
     /// How many messages must wait for a later file.
     pub left: u64,
+    /// How many more no file will take, since this device must first change their group.
+    pub needs_link: u64,
     /// Whether the device's map is so old that this trip may bring nothing but a newer one.
     pub is_map_old: bool,
 }
@@ -53,9 +55,9 @@ impl Engine {
             let file = PackedFile { name, network: network.map(|id| network_tag(&name, id)), onions };
             let is_map_old =
                 map.is_none() || tx.courier().map_date()?.is_some_and(|at| now.wall - at > ONION_KEY_PERIOD);
-            let (messages, answers, left) = (plan.messages, plan.answers, plan.left);
+            let Plan { messages, answers, left, needs_link, .. } = plan;
             tx.courier().keep(name, plan, keys)?;
-            Ok(Packed { file: file.to_bytes().into(), messages, answers, left, is_map_old })
+            Ok(Packed { file: file.to_bytes().into(), messages, answers, left, needs_link, is_map_old })
         })
     }
 

@@ -76,14 +76,19 @@ impl Tracker {
                 None => self.give_up_upload(),
             }
         }
-        let held = self.view.as_ref().map(|view| view.known).filter(|known| known.id == cx.archive.held.id());
+        self.look(cx.archive).map(|(known, doubts)| Ask::Get(known, doubts))
+    }
+
+    /// What [`Ask::Get`] would have, if the record is wanted. [`Tracker::ask`] ends an upload first.
+    pub fn look(&self, archive: &Archive) -> Option<(Known, u32)> {
+        let held = self.view.as_ref().map(|view| view.known).filter(|known| known.id == archive.held.id());
         let known = match self.fetch.whole {
             Some(shelves) => Known { shelves, ..Known::default() },
             // With no shelves the answer is the record alone, which says which to ask for.
             None => held.unwrap_or_default(),
         };
         (self.is_in_doubt() || self.trouble.is_some() || self.awaits_mirror())
-            .then_some(Ask::Get(known, self.fetch.doubts))
+            .then_some((known, self.fetch.doubts))
     }
 
     /// The next request, if it is one of `pieces`.

@@ -53,6 +53,9 @@ impl Tracker {
             self.send_again(id.number, lacking);
             return self.doubt();
         }
+        // Somebody else has put back the shelves that this device was sending.
+        self.upload
+            .take_if(|upload| !upload.is_attempt() && upload.lacking != Shelves::default() && !can_fill);
         let Some(record) = record else {
             self.trouble = (self.founding.is_none() && self.is_in()).then_some(Trouble::Lost);
             return if !self.is_in() {

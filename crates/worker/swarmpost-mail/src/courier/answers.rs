@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use swarmpost_base::{Extras, MailboxId, SigningKey, WallTime};
+use swarmpost_base::{Extras, MailboxId, SigningKey, WallTime, codec};
 use swarmpost_map::Map;
 use swarmpost_wire::courier::READ_AT;
 use swarmpost_wire::custody::FIRST_NEW;
@@ -88,11 +88,8 @@ impl Courier<'_> {
         let (saved, answers_saved) = map.map_or(Ok((0, 0)), |map| self.take_sends(map, &heard))?;
         let groups_changed = count_changed(&heard);
         let were_books_latest = self.take_records(&heard)?;
-        let is_record_cut =
-            |answer: &Answer| answer.is_whole && answer.records().last().is_some_and(|page| !page.end);
-        let (mut ended, mut has_more) =
-            (BTreeSet::new(), heard.iter().any(|(_, answer)| is_record_cut(answer)));
-        let mut up_to_date = BTreeSet::new();
+        let mut has_more = note_cut_records(&heard, &mut state);
+        let (mut ended, mut up_to_date) = (BTreeSet::new(), BTreeSet::new());
         for (errand, answer) in &heard {
             let (mailbox, cursor) = &match errand {
                 Errand::Mailbox { mailbox, cursor, .. } => (*mailbox, *cursor),
@@ -150,6 +147,7 @@ impl Courier<'_> {
                     self.hear_epochs(map, mailbox, *checked, extras)?;
                     messages += self.take_sent(map, (*queue, *mailbox), heads, (reply, extras))?;
                 }
+                (Errand::Parts { queue, first }, Some(reply)) => self.take_parts_sent(queue, first, reply)?,
                 (Errand::Reply { name, mailbox, checked }, Some(reply)) => {
                     self.hear_epochs(map, mailbox, *checked, extras)?;
                     answers += u64::from(self.take_replied(map, *name, (reply, extras))?);
@@ -241,8 +239,12 @@ impl Courier<'_> {
         date.map_or(Ok(()), |date| incoming.note_collected(mailbox, date, packed_at))?;
         if let Some(is_end) = is_end {
             let files = tx.downloading().wanted()?.into_iter().filter(|file| file.mailbox == *mailbox);
-            // Text comes before files, so those count for little.
-            let files = files.map(|file| file.bytes_left).sum::<u64>().min(bytes.max(1 << 16));
+            let (mut pressing, mut others) = (0, 0);
+            for file in files {
+                *(if self.is_pressing(&file)? { &mut pressing } else { &mut others }) += file.bytes_left;
+            }
+            // Text comes before the other files, so those count for little.
+            let files = pressing + others.min(bytes.max(1 << 16));
             state.bytes.insert(*mailbox, if is_end { bytes + files } else { bytes * GROWTH });
         }
         Ok(is_end)
@@ -293,7 +295,10 @@ impl Courier<'_> {
             tx.set_last_sync(*state.last_sync.insert(read_at.max(state.last_sync.unwrap_or_default())))?;
         }
         let (read, queues) = (tx.incoming().mailboxes()?, tx.outgoing().mailboxes()?);
-        state.bytes.retain(|mailbox, _| read.iter().any(|it| it.mailbox == *mailbox));
+        let groups = tx.groups().with_mail()?;
+        state
+            .bytes
+            .retain(|mailbox, _| groups.contains(mailbox) || read.iter().any(|it| it.mailbox == *mailbox));
         state.briefed.retain(|queue, _| queues.contains(queue));
         tx.set_setting(STATE, state)
     }
@@ -306,6 +311,25 @@ impl Courier<'_> {
         });
         BTreeSet::from_iter(rows).len() as u64
     }
+}
+
+/// Has the records that there was no room for ask for more. Returns whether there are any.
+fn note_cut_records(heard: &[(&Errand, &Answer)], state: &mut State) -> bool {
+    let mut is_any = false;
+    for (errand, answer) in heard {
+        let mailbox = match errand {
+            Errand::Mailbox { mailbox, .. } => *mailbox,
+            Errand::Record(record) => record.mailbox(),
+            _ => continue,
+        };
+        let pages = answer.records();
+        if answer.is_whole && pages.last().is_some_and(|page| !page.end) {
+            let bytes = state.bytes.entry(mailbox).or_default();
+            *bytes = GROWTH.saturating_mul((codec::encoded_len(&pages) as u64).max(*bytes));
+            is_any = true;
+        }
+    }
+    is_any
 }
 
 fn count_changed(heard: &[(&Errand, &Answer)]) -> u64 {

@@ -3,6 +3,7 @@
 //! The engine seals the requests and opens the replies. Mail leaves and arrives by the outbox and the cursors, as on a link.
 
 mod answers;
+mod files;
 mod reads;
 mod records;
 mod sends;
@@ -24,7 +25,7 @@ pub use self::reads::{MEBIBYTES_DEFAULT, MEBIBYTES_RANGE};
 use self::records::RecordErrand;
 use self::sends::Sent;
 use crate::jobs::TaskName;
-use crate::social::InputError;
+use crate::social::{AnswerState, InputError};
 use crate::table::{Kind, Table};
 use crate::{Error, Result, Tx};
 
@@ -101,14 +102,21 @@ pub struct Plan {
     pub answers: u64,
     /// How many messages must wait for a later file.
     pub left: u64,
+    /// See [`Delay::needs_link`]. They are not among those.
+    pub needs_link: u64,
     briefings: BTreeMap<MailboxId, Briefing>,
 }
 
 /// What an answer is for.
 #[derive(Serialize, Deserialize)]
 enum Errand {
-    /// Parts and dummy reads. Nothing follows from their answers.
+    /// A dummy read. Nothing follows from its answer.
     Nothing,
+    /// Only a refusal counts, since the next file has all the parts again.
+    Parts {
+        queue: MailboxId,
+        first: Sent,
+    },
     Heads {
         queue: MailboxId,
         mailbox: MailboxId,
@@ -167,8 +175,12 @@ struct State {
 pub struct Delay {
     /// All mail that was saved for it before this has come, in its own mailbox and in every group.
     pub complete_to: Option<WallTime>,
-    /// When the oldest message was written that no swarm has confirmed.
+    /// When the oldest message or answer to a roll call was written that no swarm has confirmed.
     pub unconfirmed_since: Option<WallTime>,
+    /// How many of those are answers to roll calls.
+    pub answers_unsaved: u64,
+    /// How many are posts that no file will take, since this device must first change their group.
+    pub needs_link: u64,
 }
 
 /// The engine's way to couriers' requests.
@@ -191,13 +203,18 @@ impl Courier<'_> {
             self.plan_sends(map, &state, mebibytes << 20, &mut plan)?;
             self.plan_reads(map, &state, mebibytes, &mut plan)?;
         }
-        plan.left = tx.db.outbox().count_new()?.saturating_sub(plan.messages);
+        plan.needs_link = self.count_needing_link()?;
+        plan.left = tx.db.outbox().count_new()?.saturating_sub(plan.messages + plan.needs_link);
         Ok(plan)
     }
 
     /// Keeps what the file of a `plan` needs when it comes back, with the `keys` to each order's replies.
     pub fn keep(self, name: FileName, plan: Plan, keys: Vec<Vec<u8>>) -> Result<()> {
         let (tx, mut state) = (self.0, self.state()?);
+        if state.trips.is_empty() {
+            // Those of an earlier release can no longer come back.
+            TRIPS.clear(tx)?;
+        }
         let errands = plan.orders.into_iter().map(|order| order.errand).zip(keys).map(Some).collect();
         TRIPS.put(tx, &name, &Trip { name, packed_at: tx.wall(), errands, briefings: plan.briefings })?;
         state.trips.push(name);
@@ -223,9 +240,12 @@ impl Courier<'_> {
 
     /// `None` unless the device has used a courier since it last had a link.
     pub fn delay(self) -> Result<Option<Delay>> {
+        self.is_in_use()?.then(|| self.present_delay()).transpose()
+    }
+
+    pub(crate) fn is_in_use(self) -> Result<bool> {
         let last_sync = self.0.last_sync()?;
-        let state = self.0.setting(STATE)?.filter(|state| state.last_sync == last_sync);
-        state.map(|_| self.present_delay()).transpose()
+        Ok(self.0.setting(STATE)?.is_some_and(|state| state.last_sync == last_sync))
     }
 
     fn present_delay(self) -> Result<Delay> {
@@ -237,7 +257,24 @@ impl Courier<'_> {
             complete_to = complete_to.min(tx.incoming().complete_to(&mailbox)?);
         }
         let oldest = tx.db.outbox().rows(1)?.pop().map_or(Ok(None), |row| tx.intact(row))?;
-        Ok(Delay { complete_to, unconfirmed_since: oldest.map(|it| it.written_at) })
+        let answers = tx.safety_calls().list()?.into_iter().filter_map(|call| call.answer);
+        let unsaved = answers.filter(|it| !matches!(it.state, AnswerState::Saved | AnswerState::Withheld));
+        Ok(Delay {
+            complete_to,
+            unconfirmed_since: unsaved.map(|it| it.answered_at).chain(oldest.map(|it| it.written_at)).min(),
+            answers_unsaved: tx.safety_calls().owed()?.len() as u64,
+            needs_link: self.count_needing_link()?,
+        })
+    }
+
+    fn count_needing_link(self) -> Result<u64> {
+        let (tx, mut count) = (self.0, 0);
+        for queue in tx.outgoing().mailboxes()? {
+            if tx.groups().needs_link(&queue.0)? {
+                count += tx.db.outbox().never_saved_for(&queue)?.len() as u64;
+            }
+        }
+        Ok(count)
     }
 
     fn state(self) -> Result<State> {

@@ -13,7 +13,7 @@ use swarmpost_wire::record::Known;
 
 use super::{Courier, Errand, Order, Plan, Stage, State};
 use crate::jobs::TaskName;
-use crate::{Followed, Result};
+use crate::{Followed, Result, WantedFile};
 
 /// The usual size of the file that comes back.
 pub const MEBIBYTES_DEFAULT: u32 = 8;
@@ -28,7 +28,8 @@ const ALL_STAFF_PLACE: usize = 2;
 const BOOK_PLACE: usize = 4;
 /// What a post is taken to need, in a group that no courier has read yet.
 const POST_BYTES: u64 = 512;
-const RECORDS_MAX: usize = 8;
+/// Records may have so many reads, and any more that no mailbox needs.
+const RECORD_READS: usize = 8;
 
 impl Courier<'_> {
     pub(super) fn plan_reads(
@@ -39,7 +40,8 @@ impl Courier<'_> {
         plan: &mut Plan,
     ) -> Result<()> {
         let (tx, all_staff) = (self.0, self.0.all_staff_mailbox()?);
-        let records = self.record_orders(map, RECORDS_MAX)?;
+        let idle = SHARES.len().saturating_sub(tx.incoming().mailboxes()?.len());
+        let records = self.record_orders(map, RECORD_READS.max(idle).min(SHARES.len() - 1))?;
         let own = tx.identity().mailbox();
         let with_posts = plan.briefings.keys().filter_map(|queue| tx.groups().mailbox(&queue.0).transpose());
         let with_posts = with_posts.collect::<Result<Vec<_>>>()?;
@@ -54,13 +56,21 @@ impl Courier<'_> {
             (it.mailbox != own, Some(it.mailbox) != all_staff, !with_posts.contains(&it.mailbox), *date)
         });
         mailboxes.truncate(SHARES.len() - records.len());
-        mailboxes.sort_by_key(|(_, it)| {
-            let bytes = state.bytes.get(&it.mailbox).copied();
-            (it.mailbox != own, Reverse(bytes.unwrap_or(it.cursor.number.saturating_mul(POST_BYTES))))
-        });
-        let mut orders =
-            mailboxes.into_iter().map(|(_, it)| self.read_of(map, it)).collect::<Result<Vec<_>>>()?;
-        orders.extend(records.into_iter().map(|order| (order, Vec::new())));
+        let mut wants = Vec::new();
+        for (_, followed) in mailboxes {
+            let guess = followed.cursor.number.saturating_mul(POST_BYTES);
+            let bytes = state.bytes.get(&followed.mailbox).copied().unwrap_or(guess);
+            wants
+                .push((if followed.mailbox == own { u64::MAX } else { bytes }, self.read_of(map, followed)?));
+        }
+        for order in records {
+            // A record that a group's mail waits for stands in the place of that mail.
+            let mailbox = order.request.mailbox;
+            let bytes = if self.followed(&mailbox)?.is_none() { state.bytes.get(&mailbox) } else { None };
+            wants.push((bytes.copied().unwrap_or(0), (order, Vec::new())));
+        }
+        wants.sort_by_key(|(bytes, _)| Reverse(*bytes));
+        let mut orders = Vec::from_iter(wants.into_iter().map(|(_, order)| order));
         let mut raise = |last_place, is_it: &dyn Fn(&Order) -> bool| {
             if let Some(place) =
                 orders.iter().position(|(order, _)| is_it(order)).filter(|it| *it > last_place)
@@ -97,13 +107,24 @@ impl Courier<'_> {
         ))
     }
 
-    /// Those that a person has asked for come first, and then the oldest.
+    /// Whether a file is urgent, or a person has asked for it.
+    pub(super) fn is_pressing(self, file: &WantedFile) -> Result<bool> {
+        Ok(file.is_requested || self.0.intact(file.row)?.is_some_and(|record| record.is_urgent()))
+    }
+
+    /// Pressing files come first, the smallest first. Then comes the oldest, so that a large one gets on, and then the
+    /// smallest. The member gives half of its room in this order, and the rest by size.
     fn parts_wanted(self, mailbox: &MailboxId) -> Result<Vec<PartRange>> {
         let (downloading, mut ranges) = (self.0.downloading(), Vec::new());
         let mut files = downloading.wanted()?;
         files.retain(|file| file.mailbox == *mailbox);
-        files.sort_by_key(|file| !file.is_requested);
-        for file in files.into_iter().take(COLLECTED_RANGES_MAX) {
+        let mut ranked = Vec::new();
+        for (place, file) in files.into_iter().enumerate() {
+            let is_pressing = self.is_pressing(&file)?;
+            ranked.push(((!is_pressing, is_pressing || place > 0, file.bytes_left), file));
+        }
+        ranked.sort_by_key(|(rank, _)| *rank);
+        for (_, file) in ranked.into_iter().take(COLLECTED_RANGES_MAX) {
             let Some(missing) = downloading.missing(file.row)? else { continue };
             let runs = missing.parts.chunk_by(|one, next| one.0 + 1 == next.0);
             ranges.extend(runs.map(|run| PartRange {

@@ -1,5 +1,8 @@
 //! Records by courier: those that come with a group's mail, and those that the device's jobs ask for.
 
+use std::collections::BTreeSet;
+
+use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{Extras, MailboxId, codec};
 use swarmpost_map::Map;
@@ -33,6 +36,10 @@ impl RecordErrand {
         is_first.then_some(self.request.mailbox)
     }
 
+    pub fn mailbox(&self) -> MailboxId {
+        self.request.mailbox
+    }
+
     /// Whether it is for news of revocations.
     pub fn is_book(&self) -> bool {
         matches!(self.name, TaskName::Book | TaskName::OtherBook(_))
@@ -46,19 +53,13 @@ impl Courier<'_> {
         let (tx, mut orders) = (self.0, Vec::new());
         tx.staff().read_book_again()?;
         tx.groups().check_list()?;
-        let mut names = Vec::from_iter(tx.jobs().tasks(0)?.into_iter().map(|(name, _)| name));
-        names.retain(|name| {
-            use TaskName::*;
-            matches!(name, Book | OtherBook(_) | Group(_) | List | Lock(_))
-        });
-        names.sort_by_key(|name| (*name != TaskName::Book, *name));
-        names.dedup();
+        let mut names = Vec::from_iter(BTreeSet::from_iter(tx.jobs().tasks(0)?.into_iter().map(|it| it.0)));
+        names.retain(|name| turn_of(*name).is_some());
+        // A record that stays lost is asked for each time, and must not always be ahead of the same others.
+        tx.random(|random| names.shuffle(random));
+        names.sort_by_key(|name| turn_of(*name));
         for name in names {
-            let Some(Task { mut request, doubts, .. }) =
-                tx.jobs().task(name)?.filter(|it| it.known().is_some())
-            else {
-                continue;
-            };
+            let Some(Task { mut request, doubts, .. }) = self.record_task(name)? else { continue };
             let (errand, mut extras) =
                 (RecordErrand { name, request: request.clone(), doubts }, Extras::default());
             if let Some(mailbox) = errand.new_group() {
@@ -85,6 +86,15 @@ impl Courier<'_> {
         Ok(orders)
     }
 
+    /// A job's request for a record. No file takes a write, so a group's job does not wait for its own.
+    fn record_task(self, name: TaskName) -> Result<Option<Task>> {
+        match (self.0.jobs().task(name)?, name) {
+            (Some(task), _) if task.known().is_some() => Ok(Some(task)),
+            (_, TaskName::Group(key)) => self.0.groups().look_task(&key),
+            _ => Ok(None),
+        }
+    }
+
     /// Whether nothing has called for that record again since it was asked for.
     pub(super) fn is_latest(self, errand: &RecordErrand) -> Result<bool> {
         Ok(self.0.jobs().task(errand.name)?.is_some_and(|task| task.doubts == errand.doubts))
@@ -102,7 +112,8 @@ impl Courier<'_> {
 
     fn answer_job(self, errand: &RecordErrand, pages: Vec<RecordPage>) -> Result<()> {
         let tx = self.0;
-        let task = tx.jobs().task(errand.name)?.filter(|task| task.request.mailbox == errand.request.mailbox);
+        let task =
+            self.record_task(errand.name)?.filter(|task| task.request.mailbox == errand.request.mailbox);
         let Some(mut task) = task else { return Ok(()) };
         let pages = match (&errand.request.op, &task.request.op) {
             (_, Op::GetRecord(wanted)) if errand.new_group().is_some() => part_of_whole(*wanted, pages),
@@ -146,6 +157,17 @@ impl Courier<'_> {
             }
         }
         Ok(())
+    }
+}
+
+/// The order in which jobs get a read, unless a job is for no record. Locks free names and mail, and are small.
+fn turn_of(name: TaskName) -> Option<u8> {
+    match name {
+        TaskName::Book => Some(0),
+        TaskName::List => Some(1),
+        TaskName::Lock(_) | TaskName::OtherBook(_) => Some(2),
+        TaskName::Group(_) => Some(3),
+        _ => None,
     }
 }
 

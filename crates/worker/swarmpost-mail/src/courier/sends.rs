@@ -10,18 +10,20 @@ use serde::{Deserialize, Serialize};
 use swarmpost_base::limits::{BATCH_ITEMS_MAX, PART_BYTES_MAX, PARTS_MAX};
 use swarmpost_base::{Extras, MailboxId, MessageId};
 use swarmpost_map::{EpochName, Map};
+use swarmpost_store::Queued;
 use swarmpost_wire::courier::CARRIED;
 use swarmpost_wire::custody::{AGAIN, CHECKED, Checked, EPOCHS, STUB};
 use swarmpost_wire::mail::{ANSWER, Item, NotSaved, Op, Refusal, Reply};
 
 use super::{Briefing, Courier, Errand, Order, Plan, Stage, State};
-use crate::jobs::{Answered, TaskName};
-use crate::{Parcel, Result, Row, Verdict, Way};
+use crate::jobs::{Answered, Outcome, TaskName};
+use crate::letters::outgoing::Carrier;
+use crate::{Parcel, Result, Row, Verdict, Way, is_want_of_room};
 
 const PARTS_PER_ONION: usize = 4;
 const HEADS_BYTES_MAX: usize = PARTS_PER_ONION * PART_BYTES_MAX;
 
-/// A head that a file holds. Its body is not kept, since its message may be deleted.
+/// A head or part that a file holds. Its body is not kept, since its message may be deleted.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Sent {
     place: i64,
@@ -35,27 +37,24 @@ pub(super) struct Sent {
 }
 
 impl Courier<'_> {
-    /// Texts all go. Files go while they fit in `room`, and the first always.
+    /// Texts all go, and the files that are chosen for the `room`.
     pub(super) fn plan_sends(self, map: &Map, state: &State, room: usize, plan: &mut Plan) -> Result<()> {
         let (tx, outgoing) = (self.0, self.0.outgoing());
-        // Readers could not yet check the new key.
-        if tx.is_signing_out()? {
-            return Ok(());
-        }
         self.plan_replies(map, plan)?;
-        let mut queues = Vec::from_iter(outgoing.urgent()?.into_iter().map(|(queue, _)| queue));
-        queues.extend(outgoing.mailboxes()?);
-        let (mut seen, mut spent) = (BTreeSet::new(), 0);
-        for queue in queues.into_iter().filter(|queue| seen.insert(*queue)) {
-            let Some(through) = self.last_to_go(&queue, state, plan)? else { continue };
-            self.order(map, &queue, &outgoing.questions(&queue)?, Stage::Sends, plan)?;
-            let mut files = Vec::new();
-            for (place, parts) in self.files(&queue, through, room.saturating_sub(spent), spent == 0)? {
-                spent += parts.iter().map(|part| part.item.body.len()).sum::<usize>();
+        let (urgent, mut seen) = (outgoing.urgent()?.into_iter().map(|(queue, _)| queue), BTreeSet::new());
+        let mut open = Vec::new();
+        for queue in urgent.chain(outgoing.mailboxes()?).filter(|queue| seen.insert(*queue)) {
+            open.extend(self.last_to_go(&queue, state, plan)?.map(|through| (queue, through)));
+        }
+        let mut chosen = self.choose_files(&open, room)?;
+        for (queue, through) in open {
+            let files = chosen.remove(&queue).unwrap_or_default();
+            for place in &files {
+                let parts = self.parts(*place)?;
                 let mut batches = parts.chunks(PARTS_PER_ONION);
                 batches.try_for_each(|batch| self.order(map, &queue, batch, Stage::Sends, plan))?;
-                files.push(place);
             }
+            self.order(map, &queue, &outgoing.questions(&queue)?, Stage::Sends, plan)?;
             let texts = tx.db.outbox().heads(&queue, false, BATCH_ITEMS_MAX)?;
             let texts = Vec::from_iter(texts.into_iter().map(|(place, _)| place).filter(|it| *it <= through));
             let mut rows = BTreeSet::new();
@@ -97,7 +96,7 @@ impl Courier<'_> {
     /// revocations that was asked for after it was written. This file asks, and a later one takes the post.
     fn last_to_go(self, queue: &MailboxId, state: &State, plan: &mut Plan) -> Result<Option<i64>> {
         let (groups, outgoing) = (self.0.groups(), self.0.outgoing());
-        let (way, mut through) = (outgoing.way(queue)?, Some(i64::MAX));
+        let (way, mut through) = (outgoing.way_by(Carrier::Courier, queue)?, Some(i64::MAX));
         if way != Way::Held && groups.needs_news(&queue.0)? {
             let (books, last) = (groups.named_books()?, outgoing.last_place(queue, false)?.unwrap_or(0));
             let briefed = state.briefed.get(queue).filter(|it| it.books == books).map(|it| it.through);
@@ -107,35 +106,17 @@ impl Courier<'_> {
         Ok(through.filter(|_| way == Way::Open))
     }
 
-    /// The first files in `queue`, each with all of its parts. A swarm gives up parts that wait a day for their head.
-    fn files(
-        self,
-        queue: &MailboxId,
-        through: i64,
-        mut room: usize,
-        may_pass_room: bool,
-    ) -> Result<Vec<(i64, Vec<Parcel>)>> {
-        let (tx, outgoing, outbox, mut files) = (self.0, self.0.outgoing(), self.0.db.outbox(), Vec::new());
-        for (place, _) in outbox.heads(queue, true, BATCH_ITEMS_MAX)? {
-            let Some(row) = outbox.at(place)?.map(|queued| queued.row) else { break };
-            if place > through || tx.db.deliveries().is_asking(row)? {
-                break;
-            }
-            outbox.upload_all(row, true)?;
-            let mut parts = Vec::new();
-            for upload in outgoing.unsaved_parts(queue, BATCH_ITEMS_MAX * usize::from(PARTS_MAX))? {
-                if upload.place == place {
-                    parts.extend(outgoing.part_parcel(place, upload.index)?);
-                }
-            }
-            let bytes = parts.iter().map(|part| part.item.body.len()).sum();
-            if bytes > room && !(may_pass_room && files.is_empty()) {
-                break;
-            }
-            room = room.saturating_sub(bytes);
-            files.push((place, parts));
+    /// All the parts of the file at a place. A swarm gives up parts that wait a day for their head.
+    fn parts(self, place: i64) -> Result<Vec<Parcel>> {
+        let (outgoing, outbox) = (self.0.outgoing(), self.0.db.outbox());
+        let Some(Queued { row, mailbox, .. }) = outbox.at(place)? else { return Ok(Vec::new()) };
+        if self.0.db.deliveries().is_asking(row)? {
+            self.0.db.deliveries().set_asking(row, false)?;
         }
-        Ok(files)
+        outbox.upload_all(row, true)?;
+        let uploads = outgoing.unsaved_parts(&mailbox, BATCH_ITEMS_MAX * usize::from(PARTS_MAX))?;
+        let own = uploads.into_iter().filter(|upload| upload.place == place);
+        own.filter_map(|upload| outgoing.part_parcel(place, upload.index).transpose()).collect()
     }
 
     /// As many of the heads at `places` as one onion takes, in order.
@@ -182,7 +163,7 @@ impl Courier<'_> {
                 let heads = parcels.iter().map(|head| self.sent(head)).collect::<Result<_>>()?;
                 Errand::Heads { queue: *queue, mailbox, checked, heads }
             }
-            false => Errand::Nothing,
+            false => Errand::Parts { queue: *queue, first: self.sent(first)? },
         };
         plan.orders.push(Order { request, extras, key, stage, errand });
         Ok(())
@@ -254,6 +235,17 @@ impl Courier<'_> {
             _ => outgoing.mark_refused(&queue, std::slice::from_ref(first), refusal)?,
         }
         Ok(count)
+    }
+
+    /// Takes the answer to some parts. Their head hears any other refusal, but only that parts are missing if there is no room.
+    pub(super) fn take_parts_sent(self, queue: &MailboxId, first: &Sent, reply: &Reply) -> Result<()> {
+        let outgoing = self.0.outgoing();
+        match Outcome(reply).refusal().filter(|it| is_want_of_room(it)).zip(self.parcel(first)?) {
+            Some((refusal, part)) if outgoing.is_waiting(&part)? => {
+                outgoing.mark_refused(queue, &[part], refusal)
+            }
+            _ => Ok(()),
+        }
     }
 
     /// The same for the reply to a roll call. Returns whether that was an answer, and is saved.

@@ -3,12 +3,12 @@
 //! The record may change between two answers. The slots written since the first are then fetched too, and replace the older.
 //! So are the turns that an answer had no room for.
 
-use swarmpost_base::MailboxId;
+use swarmpost_base::{MailboxId, PublicKey};
 use swarmpost_store::Setting;
 use swarmpost_wire::mail::Op;
 use swarmpost_wire::record::{Known, RecordId, RecordPage, Shelves, TURNS};
 
-use super::{Groups, Task};
+use super::{Groups, Task, TaskName};
 use crate::Result;
 
 /// A page, with what was asked for in the request that it answers.
@@ -33,6 +33,14 @@ impl Groups<'_> {
             (None, first) => Op::GetRecord(Known { id: first.copied().unwrap_or_default(), ..*known }),
         };
         Ok(Task { earlier, ..task })
+    }
+
+    /// The request for a group's record, if that is wanted, even though the group's job has a write to make first.
+    pub(crate) fn look_task(self, key: &PublicKey) -> Result<Option<Task>> {
+        let Some(kept) = self.get(key)? else { return Ok(None) };
+        let (name, mailbox) = (TaskName::Group(*key), kept.tracker.entry.charter.mailbox);
+        let task = |(known, doubts)| Task { doubts, ..Task::new(name, mailbox, Op::GetRecord(known), None) };
+        kept.tracker.look(&self.archive(key)?).map(|look| self.resume(task(look))).transpose()
     }
 
     /// Keeps the last of `pages`, which are the answer to `task` so far.

@@ -21,6 +21,8 @@ const LEAVER_HAS_KEY: &str = "somebody who has left or been revoked, or a device
 const LOCK_UNREAD: &str = "a member has signed a device out, which can read new posts until their own swarm answers. Posts wait for that, or until you remove them or go on with `group join`";
 const NEWS_LATE: &str = "the network has not yet said whether one of its members has been revoked or has left. Posts wait for that, even urgent ones, unless you go on with `group join`";
 const BOOK_MAY_LACK: &str = "the network has had a loss, and may have forgotten that one of its members has been revoked. Posts wait until the organisation's registrar has connected, unless you go on with `group join`";
+const NEEDS_LINK: &str =
+    "this device must first change the group, and no courier carries that. Posts wait for a link";
 const ADMINS_REVOKED: &str = "its admins have all been revoked, and could still read new posts, since only an admin can put anybody out. Make a new group of the others, and send the posts there with `group move-posts`";
 
 /// What is to be done with a group's queued posts.
@@ -61,9 +63,7 @@ impl Groups<'_> {
             let keys = GroupKeys::of_record(tracker.entry.charter.mailbox, view.read_key(), *number, key.0);
             return match view.post_key() {
                 Some(signer) => {
-                    // Otherwise only those who read such a post might get its timer.
-                    let is_early = self.queued_timer(&kept)?.is_some();
-                    let wait = (is_early || self.is_checking_locks(&queue.0)?).then_some(Route::Wait);
+                    let wait = self.is_checking_locks(&queue.0)?.then_some(Route::Wait);
                     Ok(self.unproved_route(&kept)?.or(wait).or(Some(Route::Open(
                         keys,
                         view.known.id,
@@ -96,6 +96,20 @@ impl Groups<'_> {
         }
     }
 
+    /// Whether a group's posts wait for a write of this device's, which no courier carries.
+    pub(crate) fn needs_link(self, key: &PublicKey) -> Result<bool> {
+        let Some((kept, Route::Wait)) = self.get(key)?.zip(self.route(&MailboxId(*key))?) else {
+            return Ok(false);
+        };
+        let tracker = &kept.tracker;
+        let owes_record =
+            tracker.reading().is_some() && !tracker.is_in_doubt() && tracker.posting().is_none();
+        Ok(tracker.is_removing()
+            || tracker.is_founding()
+            || owes_record
+            || matches!(self.unproved_route(&kept)?, Some(Route::Wait)))
+    }
+
     /// Whether the worker could post, and nobody is left who would put the revoked out.
     pub(super) fn are_admins_revoked(self, kept: &Kept) -> Result<bool> {
         let view = kept.tracker.view.as_ref().filter(|view| kept.tracker.is_in() && view.may_post());
@@ -123,6 +137,7 @@ impl Groups<'_> {
     pub(crate) fn hold(self, key: &PublicKey) -> Result<Option<String>> {
         Ok(match self.route(&MailboxId(*key))? {
             Some(Route::Held(reason)) => Some(reason),
+            _ if self.needs_link(key)? && self.0.courier().is_in_use()? => Some(NEEDS_LINK.to_owned()),
             _ if !self.awaits_news(key)? => None,
             _ if self.may_books_lack(key)? => Some(BOOK_MAY_LACK.to_owned()),
             _ => Some(NEWS_LATE.to_owned()),

@@ -9,7 +9,7 @@ use crate::Result;
 use crate::social::is_request;
 
 impl Groups<'_> {
-    /// Queues a change of the timer. The worker's posts get it at once, and wait until it is in force.
+    /// Queues a change of the timer. The worker's posts get it at once, and on a link wait until it is in force.
     pub(crate) fn set_timer(self, key: &PublicKey, timer: Timer) -> Result<()> {
         self.0.queue_change(self.0.administered(key)?, Wish::SetTimer(timer))
     }
@@ -24,7 +24,7 @@ impl Groups<'_> {
         Ok(self.get(key)?.is_some_and(|kept| kept.tracker.terms.timer < Some(timer)))
     }
 
-    pub(super) fn queued_timer(self, kept: &Kept) -> Result<Option<Timer>> {
+    fn queued_timer(self, kept: &Kept) -> Result<Option<Timer>> {
         // The archive of a large group is too much to open for each post.
         let archive = if kept.tracker.is_changing() { self.archive(&kept.key())? } else { return Ok(None) };
         let timers = archive.wishes().filter_map(|wish| match wish {

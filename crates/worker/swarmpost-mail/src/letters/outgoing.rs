@@ -66,6 +66,13 @@ pub enum Way {
     Held,
 }
 
+/// What takes mail to its swarm.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Carrier {
+    Link,
+    Courier,
+}
+
 /// What the engine needs in order to empty the outbox.
 pub struct Outgoing<'a>(pub(crate) &'a Tx<'a>);
 
