@@ -28,12 +28,25 @@ These are from the simulator, in which two middles send 250 kB a second each. A 
 
 | crowd | time, over what its bytes need | bytes sent, over those needed | the follower's worst text |
 |---|---|---|---|
-| 150 readers of one group, 17 MB | 1.08 | 1.01 | 1.0 s |
-| 120 readers of their own mailboxes, 11 MB | 1.17 | 1.11 | 0.75 s |
+| 150 readers of one group, 17 MB | 1.08 | 1.02 | 1.0 s |
+| 120 readers of their own mailboxes, 11 MB | 1.19 | 1.12 | 1.0 s |
 | 30 readers with branches, 16 MB | 1.20 | 1.08 | 1.0 s |
+| 150 followers of one group, 35 MB | 1.03 | 1.03 | 1.25 s |
+| 100 readers, 12 MB, and a middle restarts after 5 s | 1.25 | 1.61 | 1.0 s |
 
 The bytes are the greater of what the members and the middles sent. Without the frame for those who have waited long, the first crowd cost 1.46, and the third 1.30.
 With 60 readers of their own mailboxes at half that rate, members sent 1.63 times what was needed, while the middles stayed within 1.14. The likely cause is the spare routes that guards send before the first word comes.
+
+These runs are beyond what the tests hold. Each was made once.
+
+| crowd | time | bytes | the follower's worst text, with its send |
+|---|---|---|---|
+| 600 readers of one group, 69 MB | 1.05 | 1.65 from the members, 1.03 from the middles | 4.5 s |
+| 150 followers, at a third of the rate | 1.11 | 1.62 and 1.08 | 21 s |
+| 120 readers of their own mailboxes, behind members that send 125 kB a second | 1.94 | 1.40 | 7 s |
+
+In the first two, more were admitted in the first instant than can each have a frame within 20 s, so some gave up. The simulator's plain links have no door to spread them. In the second, the author's acknowledgments also waited behind whole frames.
+Both showed that a command would have timed out while the guard pushed its reads back, so that now counts as progress.
 
 ## Every queue between a worker and a disk
 

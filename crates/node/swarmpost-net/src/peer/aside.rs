@@ -14,6 +14,8 @@ use swarmpost_wire::peer::{Back, CircuitId, PeerFrame, QUEUE_WAIT_MAX};
 const BYTES_MAX: usize = 64 << 20;
 /// Larger than the frame of a text or of a stream's opening.
 const LARGE_BYTES_MIN: usize = 4096;
+/// Only frames under this pass once the write is full of those, or a crowd's openings would hold up the pings.
+const TINY_BYTES_MAX: usize = 1024;
 /// What waits here leaves in writes of about this long, and of these sizes. A ping waits behind one.
 const TURN_TIME: Duration = Duration::from_millis(50);
 const TURN_BYTES_MIN: usize = 16 * 1024;
@@ -90,17 +92,17 @@ impl Aside {
 
     /// Keeps `frame` and says so, unless it is to join the next write, which has `write_bytes` so far.
     ///
-    /// On a busy connection a circuit may put one small frame in each write. So first replies and texts never wait here.
+    /// On a busy connection a circuit may put one small frame in each write. So first replies and texts seldom wait here.
     pub fn keeps(&mut self, frame: &PeerFrame, write_bytes: usize) -> bool {
         let &PeerFrame::Back(circuit, ref back) = frame else { return false };
         if self.circuits.is_empty() && write_bytes < self.turn_bytes {
             return false;
         }
         let bytes = codec::encoded_len(frame);
-        let is_small = || bytes < LARGE_BYTES_MIN;
+        let is_small =
+            bytes < if write_bytes < 2 * self.turn_bytes { LARGE_BYTES_MIN } else { TINY_BYTES_MAX };
         let is_reply = matches!(back, Back::Reply { .. });
-        if !self.circuits.contains_key(&circuit) && (!is_reply || is_small() && self.passing.insert(circuit))
-        {
+        if !self.circuits.contains_key(&circuit) && (!is_reply || is_small && self.passing.insert(circuit)) {
             return false;
         }
         let waiting = self.circuits.entry(circuit).or_default();

@@ -20,6 +20,9 @@ struct Morning {
     crowd: Vec<Worker>,
     /// What each of the crowd has waiting.
     messages: usize,
+    receive: Receive,
+    /// What happens 5 s after the waking.
+    trouble: fn(&mut World),
 }
 
 /// How the crowd was served.
@@ -30,6 +33,8 @@ struct Service {
     /// What the members or the middles sent, if that is more, over what the workers took.
     amplification: f64,
     worst_push: Duration,
+    /// The longest that a reader who lacked mail showed no progress, after which a command would give up.
+    worst_stall: Duration,
 }
 
 fn letters(world: &mut World, bytes: usize) -> Message {
@@ -43,7 +48,7 @@ impl Morning {
         world.allow_groups();
         let (author, follower) = (writer(&mut world), world.add_worker());
         let crowd = Vec::from_iter((0..readers).map(|_| writer(&mut world)));
-        Self { world, author, follower, crowd, messages: 0 }
+        Self { world, author, follower, crowd, messages: 0, receive: POLL, trouble: |_| {} }
     }
 
     fn with_posts(mut self, posts: usize, bytes: usize) -> Self {
@@ -83,28 +88,40 @@ impl Morning {
     }
 
     fn wake_behind(self, full: &[NodeId], rate: u64) -> Service {
-        let Self { mut world, author, follower, crowd, messages } = self;
+        let Self { mut world, author, follower, crowd, messages, receive, trouble } = self;
         full.iter().for_each(|&node| world.limit_uplink(node, rate));
         let from_members = count_members_replies(&mut world);
         let before = Vec::from_iter(crowd.iter().map(|&reader| delivered(&world, reader).len()));
         for &reader in &crowd {
-            world.set_receive(reader, POLL);
+            world.set_receive(reader, receive);
             world.set_online(reader, true);
         }
         let (began, mut pushes, mut worst_push) = (world.time(), Vec::new(), Duration::ZERO);
         let is_served = |world: &World| {
             crowd.iter().zip(&before).all(|(&reader, had)| delivered(world, reader).len() >= had + messages)
         };
+        let (mut progress, mut worst_stall) = (vec![((0, 0), began); crowd.len()], Duration::ZERO);
         for step in 0.. {
             if is_served(&world) {
                 break;
             }
             assert!(world.time() - began < 3 * MINUTE, "the crowd is never served");
+            if step == 20 {
+                trouble(&mut world);
+            }
             if step % 8 == 0 {
                 let (to, text) = (world.address(follower), letters(&mut world, 7000));
                 pushes.push((world.queue(author, to, text), world.time()));
             }
             world.run(SECOND / 4);
+            let readers = crowd.iter().zip(&before).zip(&mut progress);
+            for ((&reader, had), (marks, since)) in readers.filter(|_| step % 8 == 0) {
+                let now = (shown(&world, reader).len(), world.engine(reader).steps());
+                if std::mem::replace(marks, now) != now || delivered(&world, reader).len() >= had + messages {
+                    *since = world.time();
+                }
+                worst_stall = worst_stall.max(world.time() - *since);
+            }
             let shown = shown(&world, follower);
             worst_push = pushes.iter().map(|&(_, at)| world.time() - at).fold(worst_push, Duration::max);
             pushes.retain(|(id, _)| !shown.contains(id));
@@ -114,6 +131,7 @@ impl Morning {
             slowness: (world.time() - began).as_secs_f64() * (rate * full.len() as u64) as f64 / needed,
             amplification: from_members.get().max(world.uplink_bytes()) as f64 / needed,
             worst_push,
+            worst_stall,
         };
         println!("{:.1} MB in {:?}: {service:.2?}", needed / 1e6, world.time() - began);
         service
@@ -145,7 +163,8 @@ fn count_members_replies(world: &mut World) -> Rc<Cell<u64>> {
 }
 
 #[track_caller]
-fn assert_well_served(Service { slowness, amplification, worst_push }: Service) {
+fn assert_well_served(Service { slowness, amplification, worst_push, worst_stall }: Service) {
+    assert!(worst_stall < 30 * SECOND, "a command would have given up, after {worst_stall:?}");
     assert!(slowness <= 2.0, "the crowd took {slowness:.1} times what its bytes need");
     assert!(amplification <= 1.3, "nodes sent {amplification:.1} times what was delivered");
     assert!(worst_push <= 5 * SECOND, "a connected follower waited {worst_push:?}");
@@ -164,4 +183,22 @@ fn so_is_a_crowd_that_reads_its_own_mailboxes() {
 #[test]
 fn so_is_a_crowd_whose_backlogs_come_by_branches() {
     assert_well_served(Morning::new(6003, 30).with_posts(500, 1000).wake(RATE));
+}
+
+#[test]
+fn so_is_a_crowd_of_followers_that_needs_over_a_minute() {
+    let morning = Morning { receive: Receive::Push, ..Morning::new(6004, 150).with_posts(50, 5000) };
+    assert_well_served(morning.wake(RATE));
+}
+
+#[test]
+fn so_is_a_crowd_whose_middle_restarts_at_the_peak() {
+    let trouble = |world: &mut World| {
+        let middle = middles(world)[0];
+        world.kill(middle);
+        world.start(middle);
+    };
+    let service = Morning { trouble, ..Morning::new(6005, 100).with_posts(25, 5000) }.wake(RATE);
+    // What waited at that middle, which is up to half of all, is sent to a middle twice.
+    assert_well_served(Service { amplification: service.amplification - 0.5, ..service });
 }

@@ -2,7 +2,7 @@
 
 use swarmpost_base::Moment;
 use swarmpost_map::Duty;
-use swarmpost_wire::link::{Down, LinkId, Notice, Obstacle, Rates, StreamId};
+use swarmpost_wire::link::{Breakage, Down, LinkId, Notice, Obstacle, Rates, StreamId};
 
 use super::Network;
 use crate::Input;
@@ -91,7 +91,9 @@ impl Network {
             Down::Reply { sealed, last, .. } => tracing::trace!(?stream, bytes = sealed.len(), last, "heard"),
             word => tracing::trace!(?stream, ?word, "heard"),
         }
-        self.steps.count += u64::from(down == Down::Delayed);
+        // A read that is told to wait is in a line, whose guard is answering.
+        let is_put_off = matches!(down, Down::Delayed | Down::Broken(Breakage::Busy { .. }));
+        self.steps.count += u64::from(is_put_off && duty == Duty::Read);
         if self.watch.has(stream) {
             if self.watch.hear(stream, &down) {
                 self.obstacles.renew(now, duty);
