@@ -8,6 +8,7 @@ mod operator {
     mod mistakes;
     mod moving;
     mod restores;
+    mod sign_outs;
 }
 
 use std::net::{Ipv4Addr, SocketAddr};

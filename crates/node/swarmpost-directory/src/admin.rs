@@ -103,8 +103,13 @@ pub enum Request {
         /// By those that have been asked so far.
         endorsements: Vec<Endorsement>,
     },
-    /// Answered by [`Response::Deposits`], by any directory node. The caller has seen the deposits with these digests.
-    Deposits(BTreeMap<ShardId, u64>),
+    /// Answered by [`Response::Deposits`], by any directory node.
+    Deposits {
+        /// The shards that are asked about, with the digests of the deposits that the caller has seen.
+        seen: BTreeMap<ShardId, u64>,
+        /// Where the last answer cut the first of those shards short.
+        after: Option<Deposit>,
+    },
     /// Adds to one directory node's deposits, and has it tell the shard.
     Deposit(ShardId, Vec<Deposit>),
     /// An encoded request, with the operator's signature on what it does. See [`Request::warranted`].
@@ -172,8 +177,13 @@ pub enum Response {
     HasRunSinceNewHistory(bool),
     /// The node's own signature.
     Endorsed(Endorsement),
-    /// The sealed locks of some shards that have news. If there are none, that was all.
-    Deposits(BTreeMap<ShardId, Deposits>),
+    /// A page of sealed locks.
+    Deposits {
+        /// The first shards that have news. If there are none, that was all.
+        news: BTreeMap<ShardId, Deposits>,
+        /// Whether the last of them has more.
+        is_cut: bool,
+    },
 }
 
 /// Why there was no good answer.

@@ -260,7 +260,7 @@ impl Seat {
             }
             (Request::Network { .. }, _) => Answer::Elsewhere(None),
             (Request::HasLog, _) => Answer::Good(Response::HasLog(self.replicas.history(GROUP).is_some())),
-            (Request::Deposits(seen), _) => return self.vault.show(call, seen),
+            (Request::Deposits { seen, after }, _) => return self.vault.show(call, seen, after),
             (Request::Deposit(shard, add), _) => return self.vault.add(cx, call, shard, add),
             (Request::Shun(nodes), _) => {
                 self.shunned = (nodes, cx.now.moment + SHUN_TIME);

@@ -23,6 +23,8 @@ const SHARD_BYTES_MAX: usize = 2 << 20;
 /// While the disk hangs, further questions are dropped. Members repeat them.
 const TASKS_MAX: usize = 16 * 1024;
 const ANSWER_BYTES: usize = 1 << 20;
+/// The operator may be on a slow link, and a call has 20 s. This takes half of that at 56 kbit/s.
+const PAGE_BYTES: usize = 64 << 10;
 
 pub(crate) struct Vault {
     files: Arc<Files>,
@@ -74,8 +76,8 @@ impl Vault {
     }
 
     /// See [`crate::admin::Request::Deposits`].
-    pub fn show(&mut self, call: CallId, seen: BTreeMap<ShardId, u64>) {
-        let task = move |files: &Files| vec![answer(call, files.news(&seen, None).map(Response::Deposits))];
+    pub fn show(&mut self, call: CallId, seen: BTreeMap<ShardId, u64>, after: Option<Deposit>) {
+        let task = move |files: &Files| vec![answer(call, files.page(&seen, after))];
         self.tasks.insert(Asker::Operator(call), Box::new(task));
     }
 
@@ -156,6 +158,28 @@ impl Files {
 
     fn digests(&self) -> io::Result<BTreeMap<ShardId, u64>> {
         self.shards()?.into_iter().map(|shard| Ok((shard, self.read(shard)?.digest()))).collect()
+    }
+
+    fn page(&self, seen: &BTreeMap<ShardId, u64>, mut after: Option<Deposit>) -> io::Result<Response> {
+        let (mut news, mut bytes) = (BTreeMap::<_, Deposits>::new(), 0);
+        for (&shard, &digest) in seen {
+            let (deposits, after) = (self.read(shard)?, after.take());
+            if after.is_none() && deposits.digest() == digest {
+                continue;
+            }
+            let given = news.entry(shard).or_default();
+            for one in deposits.0.into_iter().filter(|one| Some(one) > after.as_ref()) {
+                if bytes >= PAGE_BYTES {
+                    return Ok(Response::Deposits { news, is_cut: true });
+                }
+                bytes += codec::encoded_len(&one);
+                given.0.insert(one);
+            }
+            if bytes >= PAGE_BYTES {
+                break;
+            }
+        }
+        Ok(Response::Deposits { news, is_cut: false })
     }
 
     fn news(

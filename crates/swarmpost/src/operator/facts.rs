@@ -24,7 +24,11 @@ struct Theirs {
 impl Session {
     /// Merges, if the directory can take changes now. A command that must work on an ailing network then goes on without.
     pub async fn try_to_merge(&mut self) -> bool {
-        if self.is_monitor() || self.load_facts().is_err() {
+        if self.is_monitor() {
+            return false;
+        }
+        if let Err(error) = self.load_facts() {
+            self.note_once(format!("Your decisions were not compared with the directory's: {error:#}"));
             return false;
         }
         let (answer_wait, merge_wait) = (self.timeout / 10, self.timeout / 2);
@@ -35,7 +39,7 @@ impl Session {
             return false;
         }
         let has_given = timeout(merge_wait, self.merge_with(theirs)).await;
-        self.save_facts().ok();
+        self.try_to_save_facts();
         matches!(has_given, Ok(Ok(true)))
     }
 
@@ -52,10 +56,7 @@ impl Session {
             theirs = self.fetch(on_silence).await?;
         }
         self.merge_with(theirs).await?;
-        if let Err(error) = self.save_facts() {
-            self.output
-                .note(format!("Your decisions cannot be noted in {}: {error:#}", self.folder.display()));
-        }
+        self.try_to_save_facts();
         Ok(())
     }
 
@@ -137,7 +138,7 @@ impl Session {
         if is_behind {
             // Repeating the lost changes can make the very same maps, so a restore is noted first.
             let status = self.glance().await?;
-            going_back::is_seen(self, &status).await;
+            going_back::is_seen(self, &status).await?;
             self.give(&mut theirs).await?;
         }
         if lost > 0 {
@@ -180,6 +181,13 @@ impl Session {
 
     pub fn load_facts(&mut self) -> anyhow::Result<()> {
         fact_file::read_into(&mut self.facts, &self.folder, &self.operator.genesis.salt).map(drop)
+    }
+
+    fn try_to_save_facts(&mut self) {
+        if let Err(error) = self.save_facts() {
+            let (folder, cause) = (self.folder.display(), words::cause(&error));
+            self.note_once(format!("Your decisions cannot be noted in {folder}: {cause}"));
+        }
     }
 
     fn save_facts(&mut self) -> anyhow::Result<()> {

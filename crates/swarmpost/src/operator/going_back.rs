@@ -42,7 +42,7 @@ pub fn known_maps(session: &Session) -> anyhow::Result<Vec<Network>> {
 
 /// Counts `network` as seen, unless that would put away the evidence of a restore.
 pub fn note_map(session: &Session, network: &Network) {
-    let _lock = files::lock_folder(&session.folder);
+    let _lock = lock(session);
     if read_map(session).is_none_or(|last| last.version < network.version && !network.has_forked_from(&last))
     {
         store(session, MAP_FILE, &network.update_for_node(0));
@@ -56,7 +56,8 @@ pub fn give_map(folder: &Path, network: &Network) -> anyhow::Result<()> {
 }
 
 fn read_map(session: &Session) -> Option<Network> {
-    map_at(session, &session.folder.join(MAP_FILE)).ok()?
+    let path = session.folder.join(MAP_FILE);
+    map_at(session, &path).inspect_err(|error| note_unread(session, &path, error)).ok()?
 }
 
 fn map_at(session: &Session, path: &Path) -> io::Result<Option<Network>> {
@@ -70,15 +71,19 @@ fn map_at(session: &Session, path: &Path) -> io::Result<Option<Network>> {
 /// Whether the folder has seen a map from which the network's does not follow, or an entry that a shard's log lacks.
 /// No restart or power cut can do that.
 ///
-/// A folder that cannot be read or written only has less to go by.
-pub async fn is_seen(session: &mut Session, status: &Status) -> bool {
-    let Some(network) = informed_network(session, status).await else { return false };
+/// A folder that cannot be read or written says so, and has less to go by.
+pub async fn is_seen(session: &mut Session, status: &Status) -> anyhow::Result<bool> {
+    let Some(network) = informed_network(session, status).await? else { return Ok(false) };
     is_seen_in(session, status, network).await
 }
 
 /// Adds that, and any loss that a sender has proved or claims.
-pub async fn add_findings(session: &mut Session, status: &Status, findings: &mut Findings) {
-    let Some(network) = informed_network(session, status).await else { return };
+pub async fn add_findings(
+    session: &mut Session,
+    status: &Status,
+    findings: &mut Findings,
+) -> anyhow::Result<()> {
+    let Some(network) = informed_network(session, status).await? else { return Ok(()) };
     if network.awaits_hand_over() {
         findings.doubt_retirement(status);
     }
@@ -92,7 +97,7 @@ pub async fn add_findings(session: &mut Session, status: &Status, findings: &mut
         );
         findings.add(Verdict::Healthy, Kind::ClaimedLoss, message);
     }
-    if is_seen_in(session, status, network).await {
+    if is_seen_in(session, status, network).await? {
         findings.add_restore();
     }
     if !shards.is_empty() {
@@ -104,42 +109,43 @@ pub async fn add_findings(session: &mut Session, status: &Status, findings: &mut
         findings.add(Verdict::Degraded, Kind::ProvenLoss, message);
         findings.0.sort_by_key(|finding| finding.verdict);
     }
+    Ok(())
 }
 
-async fn informed_network(session: &mut Session, status: &Status) -> Option<Network> {
-    if is_informed(status) { session.network().await.ok() } else { None }
+async fn informed_network(session: &mut Session, status: &Status) -> anyhow::Result<Option<Network>> {
+    if is_informed(status) { session.network().await.map(Some) } else { Ok(None) }
 }
 
-async fn is_seen_in(session: &mut Session, status: &Status, network: Network) -> bool {
+async fn is_seen_in(session: &mut Session, status: &Status, network: Network) -> anyhow::Result<bool> {
     let seen = read(session, VERSION_FILE).unwrap_or(0);
-    let (maps, last_map) = (known_maps(session).unwrap_or_default(), read_map(session));
+    let (maps, last_map) = (known_maps(session)?, read_map(session));
     let highest = maps.iter().map(|map| map.version).fold(seen, u64::max);
     let start = network.map.about.last_restore();
     if read(session, RESTORE_FILE).is_some_and(|then: u64| start <= then) {
-        return true;
+        return Ok(true);
     }
     let noted: Commits = read_marks(session, COMMITS_FILE, start);
     let is_behind = |version, commits: &Commits| {
         version < highest || commits.iter().any(|(shard, commit)| Some(commit) < noted.get(shard))
     };
 
-    let Some(mut commits) = ask_commits(session).await else { return false };
+    let Some(mut commits) = ask_commits(session).await else { return Ok(false) };
     let mut version = status.version;
     if is_behind(version, &commits) {
         // Another command may have noted more since this status was made.
-        let Some(fresh) = session.status().await.ok().filter(is_informed) else { return false };
-        let Some(fresh_commits) = ask_commits(session).await else { return false };
+        let Some(fresh) = Some(session.status().await?).filter(is_informed) else { return Ok(false) };
+        let Some(fresh_commits) = ask_commits(session).await else { return Ok(false) };
         (version, commits) = (fresh.version, fresh_commits);
     }
     // A restored network goes on counting, and soon passes the numbers that were seen.
     let (lacking, entries) = compare(session, start).await;
-    let _lock = files::lock_folder(&session.folder);
+    let _lock = lock(session);
     if is_behind(version, &commits)
         || !lacking.is_empty()
         || maps.iter().any(|map| network.has_forked_from(map))
     {
         write(session, RESTORE_FILE, &last_map.map_or(start, |map| start.max(map.map.about.last_restore())));
-        return true;
+        return Ok(true);
     }
     write(session, VERSION_FILE, &version);
     raise_marks(session, COMMITS_FILE, start, commits);
@@ -147,7 +153,7 @@ async fn is_seen_in(session: &mut Session, status: &Status, network: Network) ->
     if network.version >= highest {
         store(session, MAP_FILE, &network.update_for_node(0));
     }
-    false
+    Ok(false)
 }
 
 fn is_informed(status: &Status) -> bool {
@@ -169,7 +175,11 @@ async fn compare(session: &mut Session, start: u64) -> (Vec<ShardId>, Entries) {
     let (mut all_lacking, mut all_reached) = (Vec::new(), Entries::new());
     for batch in batches(noted.clone(), bytes_max) {
         let answer = session.operator.ask(&Request::Compare(batch.clone())).await;
-        let Ok(Response::Compared { lacking, mut reached }) = answer else { break };
+        let Ok(Response::Compared { lacking, mut reached }) = answer else {
+            let why = answer.err().map_or("its answer makes no sense".to_owned(), |error| error.to_string());
+            session.note_once(format!("The shards were not compared with what this folder has seen: {why}"));
+            break;
+        };
         // A note is raised only once the shard has been asked for it.
         reached.retain(|shard, _| batch.contains_key(shard) || !noted.contains_key(shard));
         all_lacking.extend(lacking);
@@ -212,20 +222,39 @@ fn prefix(session: &Session) -> String {
 
 /// One of the folder's notes about its network.
 pub fn read<T: DeserializeOwned>(session: &Session, name: &str) -> Option<T> {
-    let text = fs::read_to_string(session.folder.join(name)).ok()?;
+    let path = session.folder.join(name);
+    let text = fs::read_to_string(&path).inspect_err(|error| note_unread(session, &path, error)).ok()?;
     serde_json::from_str(text.strip_prefix(&prefix(session))?).ok()
+}
+
+fn note_unread(session: &Session, path: &Path, error: &io::Error) {
+    if error.kind() != io::ErrorKind::NotFound {
+        session
+            .note_once(format!("{} cannot be read, so a restore may go unnoticed: {error}", path.display()));
+    }
+}
+
+/// Keeps other commands from the notes.
+pub fn lock(session: &Session) -> Option<fs::File> {
+    files::lock_folder(&session.folder).inspect_err(|error| session.note_once(format!("{error:#}"))).ok()
 }
 
 /// The folder must be locked.
 pub fn write(session: &Session, name: &str, value: &impl Serialize) {
-    if let Ok(text) = serde_json::to_string(value) {
-        store(session, name, format!("{}{text}\n", prefix(session)).as_bytes());
-    }
+    let text = serde_json::to_string(value).expect("a note's maps have numbers for keys");
+    store(session, name, format!("{}{text}\n", prefix(session)).as_bytes());
 }
 
 /// A reader, a crash or a full disk finds the old note or the new one. The folder must be locked.
 fn store(session: &Session, name: &str, bytes: &[u8]) {
-    if !fs::read(session.folder.join(name)).is_ok_and(|old| old == bytes) {
-        files::rewrite(&session.folder.join(name), bytes).ok();
+    let path = session.folder.join(name);
+    if !fs::read(&path).is_ok_and(|old| old == bytes)
+        && let Err(error) = files::rewrite(&path, bytes)
+    {
+        session.note_once(format!(
+            "What this command has seen cannot be noted in {}, so a restore may go unnoticed: {}",
+            session.folder.display(),
+            words::cause(&error)
+        ));
     }
 }

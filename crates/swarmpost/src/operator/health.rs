@@ -10,7 +10,7 @@ use swarmpost_map::{NodeRole, NodeState};
 
 use super::findings::{Findings, Verdict};
 use super::session::Session;
-use super::{going_back, overview, words};
+use super::{deposits, going_back, overview, words};
 use crate::{exit::Exit, output::Output};
 
 const LOOK_GAP: Duration = Duration::from_millis(250);
@@ -44,7 +44,9 @@ pub async fn status(mut session: Session, wait: Option<Duration>, output: Output
         }
         status = look(&mut session, true).await?;
     }
-    let Findings(findings) = findings(&mut session, &status).await?;
+    let mut findings = findings(&mut session, &status).await?;
+    let unfinished = deposits::add_findings(&mut session, &mut findings).await;
+    let Findings(findings) = findings;
     let verdict = findings.first().map_or(Verdict::Healthy, |worst| worst.verdict);
     let with = |role| status.nodes.iter().filter(|node| node.role == role).count();
     let (relays, storage, directory) =
@@ -76,6 +78,14 @@ pub async fn status(mut session: Session, wait: Option<Duration>, output: Output
         "findings": Vec::from_iter(findings.iter().map(|finding| finding.fields(&status))),
     });
     output.result("network_status", &fields, lines.join("\n"))?;
+    if let Some(mut merge) = unfinished.filter(|_| status.founded) {
+        output.note(
+            "Saving workers' sign-outs in this folder. If you stop this, the next status goes on with it.",
+        );
+        let merged = merge.run(&mut session).await;
+        merge.note_unkept(&session);
+        merged.map_err(|error| Exit::Unhealthy.because(format!("not all sign-outs are saved: {error:#}")))?;
+    }
     if verdict != Verdict::Healthy {
         Err(Exit::Unhealthy.because("the network needs attention"))
     } else if wait.is_some() && !(status.ready && status.settled) {
@@ -85,7 +95,7 @@ pub async fn status(mut session: Session, wait: Option<Duration>, output: Output
     }
 }
 
-/// All that `status` and the operator's folder show.
+/// All that `status` and the operator's folder show, apart from the sign-outs.
 pub async fn findings(session: &mut Session, status: &Status) -> anyhow::Result<Findings> {
     let overloaded = overview::overloaded(session, status).await?;
     let mut findings = Findings::of(status).with_overloaded(&overloaded);
@@ -97,8 +107,7 @@ pub async fn findings(session: &mut Session, status: &Status) -> anyhow::Result<
     let rulings = session.facts.rulings();
     let evicted = status.nodes.iter().filter(|node| rulings.evicts(node.key, node.node, &node.host));
     findings.add_evicted(evicted.map(|node| node.node).collect());
-    going_back::add_findings(session, status, &mut findings).await;
-    super::deposits::add_findings(session, &mut findings).await;
+    going_back::add_findings(session, status, &mut findings).await?;
     Ok(findings)
 }
 

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
+use anyhow::Context;
 use serde_json::json;
 use swarmpost_base::limits::SWARM_MEMBERS_MIN;
 use swarmpost_base::{NodeId, ShardId, SwarmId};
@@ -12,7 +13,7 @@ use swarmpost_map::{Contact, Network, NodeRole, NodeState};
 use tokio::task::JoinSet;
 
 use super::swarms::{self, Swarm};
-use super::{recovery, reseating, session::Session, words};
+use super::{deposits, recovery, reseating, session::Session, words};
 use crate::{exit::Exit, output::Output};
 
 /// Longer than a failed election, and the wait after it before a shard counts as stranded.
@@ -63,6 +64,9 @@ async fn in_directory(mut session: Session, confirmed: bool, output: Output) -> 
         ));
     }
     revive_directory(&mut session).await?;
+    deposits::put_back(&mut session).await.context(
+        "the directory has a leader again, but lacks this folder's sign-outs; run `swarmpost network status`",
+    )?;
     output.result(
         "loss_accepted",
         &json!({ "directory": true }),
@@ -126,9 +130,15 @@ fn is_undecided(shard: &ShardStatus) -> bool {
     shard.leader.is_none() && shard.outlook != Outlook::Stranded
 }
 
+/// A shard serves readers as soon as it has the directory's sign-outs, so the directory gets the folder's first.
+async fn ask_to_accept(session: &mut Session, shards: &[ShardId]) -> anyhow::Result<()> {
+    deposits::put_back_in(session, shards.iter().copied()).await?;
+    session.ask(Request::AcceptLoss(shards.to_vec())).await.map(drop)
+}
+
 /// Succeeds only once each of `shards` has a leader in its new history. Returns what is still to come, in words.
 pub async fn revive_shards(session: &mut Session, shards: &[ShardId]) -> anyhow::Result<&'static str> {
-    session.ask(Request::AcceptLoss(shards.to_vec())).await?;
+    ask_to_accept(session, shards).await?;
     let start = Instant::now();
     loop {
         let (status, is_late) = (session.glance().await?, start.elapsed() > session.timeout);
@@ -247,7 +257,7 @@ async fn stop_blocked_shards(
             words::some(&blocked), words::some(swarms)
         )));
     }
-    session.ask(Request::AcceptLoss(blocked.clone())).await?;
+    ask_to_accept(session, &blocked).await?;
     let start = Instant::now();
     loop {
         let status = session.status().await?;

@@ -110,9 +110,11 @@ pub async fn run(mut session: Session, listen: SocketAddr, output: Output) -> an
                 is_blind = false;
                 let overloaded = overview::overloaded(&mut session, &status).await.unwrap_or_default();
                 let mut findings = Findings::of(&status).with_overloaded(&overloaded);
-                going_back::add_findings(&mut session, &status, &mut findings).await;
+                if let Err(error) = going_back::add_findings(&mut session, &status, &mut findings).await {
+                    session.note_once(format!("{error:#}"));
+                }
                 let targets = Some(targets(&status, &mut addresses));
-                if let Ok(_lock) = files::lock_folder(&session.folder) {
+                if let Some(_lock) = going_back::lock(&session) {
                     going_back::write(&session, TARGETS_FILE, &(&addresses, &targets));
                 }
                 let seen = Some((&status, &findings));

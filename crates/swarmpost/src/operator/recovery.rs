@@ -63,7 +63,7 @@ pub async fn resume(mut session: Session, confirmed: bool, output: Output) -> an
     }
     session.merge(Exit::Unreachable).await?;
     let status = session.status().await?;
-    if going_back::is_seen(&mut session, &status).await {
+    if going_back::is_seen(&mut session, &status).await? {
         return Err(Exit::Refused.because(
             "this folder has seen a later state of the network, so these files are from a backup. Run `swarmpost network new-history`",
         ));
@@ -169,7 +169,7 @@ async fn unbroken_history(session: &mut Session) -> anyhow::Result<Option<u64>> 
     // A new leader has heard the other directory nodes by then.
     let status = session.glance().await?;
     if !matches!(session.persist(Exit::Unreachable, ask).await?, Response::HasRunSinceNewHistory(true))
-        || going_back::is_seen(session, &status).await
+        || going_back::is_seen(session, &status).await?
     {
         return Ok(None);
     }

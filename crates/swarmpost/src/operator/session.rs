@@ -1,7 +1,9 @@
 //! One command's talk with the directory, which it retries through an election.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
@@ -41,12 +43,22 @@ pub struct Session {
     pub facts: Facts,
     /// Whether another of the folder's keys may be the one to use: no node has given a verdict, or it was for an earlier key.
     is_key_in_doubt: bool,
+    /// See [`Session::note_once`].
+    noted: Mutex<BTreeSet<String>>,
 }
 
 impl Folder {
     pub fn session(&self, operator: Operator, output: Output) -> Session {
         let (timeout, folder) = (self.timeout, self.dir.clone());
-        Session { operator, timeout, folder, output, facts: Facts::default(), is_key_in_doubt: false }
+        Session {
+            operator,
+            timeout,
+            folder,
+            output,
+            facts: Facts::default(),
+            is_key_in_doubt: false,
+            noted: Mutex::default(),
+        }
     }
 
     /// Finds the key that the network answers, and merges the facts if it can.
@@ -87,6 +99,13 @@ impl Folder {
 impl Session {
     pub fn is_monitor(&self) -> bool {
         self.folder.join(MONITOR_KEY_FILE).exists()
+    }
+
+    /// Tells of a failure that the command goes on without, and may meet at every look.
+    pub fn note_once(&self, text: String) {
+        if self.noted.lock().expect("nothing panics with this lock").insert(text.clone()) {
+            self.output.note(text);
+        }
     }
 
     /// Asks for a change.

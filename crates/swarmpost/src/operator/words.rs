@@ -42,3 +42,9 @@ pub fn time(duration: Duration) -> String {
 pub fn count(number: usize, noun: &str) -> String {
     format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
 }
+
+/// Why a file could not be written, without the name of its draft, which is another each time.
+pub fn cause(error: &anyhow::Error) -> String {
+    let kind = error.chain().find_map(|cause| cause.downcast_ref()).map(std::io::Error::kind);
+    kind.map_or_else(|| format!("{error:#}"), |kind| kind.to_string())
+}

@@ -1,15 +1,18 @@
 //! `fleet backup`: what cannot be made again, in one folder that is checked against the running network.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use anyhow::{Context, ensure};
 use serde_json::json;
+use swarmpost_base::PublicKey;
 use swarmpost_facts::Facts;
 use swarmpost_local::Operator;
 use swarmpost_map::{NodeRole, Roster};
-use swarmpost_node::files;
+use swarmpost_node::Config;
+use swarmpost_node::files::{self, NETWORK_FILE};
 use walkdir::WalkDir;
 use zeroize::Zeroizing;
 
@@ -21,9 +24,9 @@ use crate::operator::{deposits, fact_file, health, words};
 
 /// What is kept of the operator's folder. With the notes of what it has seen, the copy too can tell a restore.
 const KEPT: [&str; 11] = [
-    "operator.key",
+    KEY_FILE,
     "operator.key.new",
-    "replaced-keys",
+    REPLACED_KEYS_FOLDER,
     "network.toml",
     "facts",
     "deposits",
@@ -33,6 +36,8 @@ const KEPT: [&str; 11] = [
     "entries-seen",
     "restore-seen",
 ];
+const KEY_FILE: &str = "operator.key";
+const REPLACED_KEYS_FOLDER: &str = "replaced-keys";
 const INVENTORY_FILE: &str = "fleet.toml";
 const KEYS_FOLDER: &str = "directory";
 
@@ -46,9 +51,15 @@ pub async fn run(fleet: &Fleet, target: &Path, only_check: bool) -> anyhow::Resu
     }
     let mut session = fleet.folder.open_unmerged(fleet.output).await?;
     session.merge(Exit::Unreachable).await?;
-    // A look at the status is what brings the folder's deposits up to date.
+    // A look at the status brings the notes of what the folder has seen up to date.
     let status = session.glance().await?;
-    health::findings(&mut session, &status).await?;
+    let findings = health::findings(&mut session, &status).await?;
+    // The copy is compared with the folder, so the folder must first have all that the directory has.
+    let mut merge = deposits::Merge::after(&findings);
+    merge.run(&mut session).await.context("the sign-outs could not be compared with the network's")?;
+    if let Some(error) = merge.unkept {
+        return Err(error.context("the sign-outs cannot be saved in the operator's folder"));
+    }
     let roster = session.network().await?.roster;
     if !only_check {
         let target = std::path::absolute(target)?;
@@ -73,6 +84,9 @@ pub async fn run(fleet: &Fleet, target: &Path, only_check: bool) -> anyhow::Resu
             target.display(),
             lacks.join("; ")
         )));
+    }
+    if fs::metadata(target.join(KEY_FILE))?.permissions().mode() & 0o077 != 0 {
+        fleet.output.note("The backup's disk does not keep its keys from other users. Run `chmod 600` on each key that you copy back.");
     }
     let (keys, facts) = (roster.with_role(NodeRole::Directory).count(), session.facts.iter().count());
     let text = format!(
@@ -127,37 +141,53 @@ async fn collect_keys(fleet: &Fleet, roster: &Roster, draft: &Path) -> anyhow::R
 /// Reads the backup as a restore would, and says what the running network has and it has not.
 fn lacks(session: &Session, roster: &Roster, backup: &Path) -> Vec<String> {
     let mut lacks = Vec::new();
-    let has_keys = || {
-        let copy = Operator::open(backup)?;
-        ensure!(copy.genesis.salt == session.operator.genesis.salt, "it is of another network");
-        let keys = |folder| {
-            anyhow::Ok(Vec::from_iter(
-                crate::operator::session::keys_in(folder)?.iter().map(|key| key.public()),
-            ))
-        };
-        ensure!(
-            keys(backup)? == keys(&session.folder)?,
-            "the key has been replaced since, or an earlier one is missing"
-        );
-        Ok(())
-    };
-    lacks.extend(has_keys().err().map(|error| format!("the operator's keys ({error:#})")));
+    lacks.extend(check_keys(session, backup).err().map(|error| format!("the operator's keys ({error:#})")));
     let mut facts = Facts::default();
     let read = fact_file::read_into(&mut facts, backup, &session.operator.genesis.salt);
     lacks.extend(read.err().map(|error| format!("the facts ({error:#})")));
     let missing = session.facts.missing_from(&facts).len();
     lacks.extend((missing > 0).then(|| words::count(missing, "fact")));
-    if !deposits::are_in(session, backup) {
-        lacks.push("some sign-outs".to_owned());
+    match deposits::are_in(session, backup) {
+        Ok(true) => {}
+        Ok(false) => lacks.push("some sign-outs".to_owned()),
+        Err(error) => lacks.push(format!("some sign-outs ({error:#})")),
     }
     let folders = backup.join(KEYS_FOLDER).read_dir().into_iter().flatten().flatten();
-    let keys = Vec::from_iter(
-        folders.filter_map(|folder| Some(files::read_key(&folder.path().join("node.key")).ok()?.public())),
+    let folders = BTreeMap::from_iter(
+        folders.filter_map(|folder| Some((key_at(&folder.path().join("node.key")).ok()?, folder.path()))),
     );
-    for (node, record) in
-        roster.with_role(NodeRole::Directory).filter(|(_, record)| !keys.contains(&record.contact.key))
-    {
-        lacks.push(format!("the key of the directory node {node} on {}", roster.hosts[&record.host].name));
+    for (node, record) in roster.with_role(NodeRole::Directory) {
+        let whose = format!("the directory node {node} on {}", roster.hosts[&record.host].name);
+        match folders.get(&record.contact.key).map(|folder| check_settings(folder)) {
+            None => lacks.push(format!("the key of {whose}")),
+            Some(Err(error)) => lacks.push(format!("the node.toml of {whose} ({error:#})")),
+            Some(Ok(())) => {}
+        }
     }
     lacks
+}
+
+/// Whether the backup has the network file, and each of the operator's keys.
+fn check_keys(session: &Session, backup: &Path) -> anyhow::Result<()> {
+    let genesis = files::read_network(&backup.join(NETWORK_FILE))?;
+    ensure!(genesis.salt == session.operator.genesis.salt, "it is of another network");
+    let present = key_at(&backup.join(KEY_FILE))?;
+    ensure!(present == Operator::read_key(&session.folder)?.public(), "the key has been replaced since");
+    let earlier = backup.join(REPLACED_KEYS_FOLDER).read_dir().into_iter().flatten().flatten();
+    let earlier = Vec::from_iter(earlier.filter_map(|file| key_at(&file.path()).ok()));
+    let wanted = Operator::replaced_keys(&session.folder)?;
+    ensure!(wanted.iter().all(|key| earlier.contains(&key.public())), "an earlier one is missing or damaged");
+    Ok(())
+}
+
+fn check_settings(folder: &Path) -> anyhow::Result<()> {
+    let config = Config::parse(&files::read_text(&folder.join("node.toml"))?)?;
+    ensure!(config.role == NodeRole::Directory, "it is for another role");
+    Ok(())
+}
+
+/// Whatever the file's mode is, since FAT and exFAT keep none.
+fn key_at(path: &Path) -> anyhow::Result<PublicKey> {
+    let key = files::parse_key(&Zeroizing::new(files::read_text(path)?));
+    Ok(key.with_context(|| format!("{} does not hold a secret key", path.display()))?.public())
 }

@@ -131,7 +131,9 @@ async fn objection(
             return Ok(Some(format!("on {}, {why}", planned.host.name)));
         }
     }
-    let Findings(findings) = health::findings(session, status).await?;
+    let mut findings = health::findings(session, status).await?;
+    crate::operator::deposits::add_findings(session, &mut findings).await;
+    let Findings(findings) = findings;
     let mut faults = findings.iter().filter(|finding| finding.verdict != Verdict::Healthy);
     Ok(faults
         .find(|fault| {

@@ -21,8 +21,11 @@ impl Org {
     /// The requests with which an operator's folder would give back what its status sees now.
     pub fn collect_deposits(&mut self) -> Vec<Order> {
         self.world.run(Duration::from_secs(5));
-        let Ok(Response::Deposits(all)) = self.world.admin(Order::Deposits([].into())) else { panic!() };
-        all.into_iter().map(|(shard, all)| Order::Deposit(shard, Vec::from_iter(all.0))).collect()
+        let shards = (0..self.world.network().map.shards.len() as u32).map(ShardId);
+        let none = swarmpost_wire::deposits::Deposits::default().digest();
+        let asked = Order::Deposits { seen: shards.map(|shard| (shard, none)).collect(), after: None };
+        let Ok(Response::Deposits { news, is_cut: false }) = self.world.admin(asked) else { panic!() };
+        news.into_iter().map(|(shard, all)| Order::Deposit(shard, Vec::from_iter(all.0))).collect()
     }
 
     pub fn give_back(&mut self, deposits: &[Order]) {
