@@ -75,6 +75,7 @@ pub(crate) enum Kind {
     UncountedOrder,
     OrderGivenHere,
     AnswerInCustody,
+    BackedUpRow,
 }
 
 impl<T: Serialize + DeserializeOwned> Table<T> {

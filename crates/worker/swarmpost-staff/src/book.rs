@@ -218,6 +218,8 @@ impl Registry {
             blake3::derive_key("swarmpost 8 first book link", &codec::encode(&(self.places, held.id())));
         log::write(&mut draft, held, &key, &changes, *first_link.first_chunk().expect("a hash has 32 bytes"));
         listed.slots().for_each(|(index, data)| draft.put(revoked::SHELF, index, data));
+        // It stays, so that readers know that the book has been written back.
+        let whole_in = whole_in.or_else(|| held.record()?.book_whole_in());
         draft.extras.push((IS_BOOK, whole_in.as_ref().map(codec::encode).unwrap_or_default().into()));
         // Nobody posts here. But a swarm says when a mirror has a new posting key, and a revocation must wait for that.
         let seed = codec::encode(&(self.places, draft.hash(revoked::SHELF)));

@@ -71,6 +71,19 @@ impl Entry {
         }
     }
 
+    /// What it says together with the `ruling` of a lock: that of its invite of this `generation`, or of whoever used that.
+    pub fn under(&self, generation: u32, ruling: Ruling) -> Self {
+        let news = match ruling.serial.checked_sub(Ruling::FOR_GOOD) {
+            Some(serial) => Self {
+                generation: generation.saturating_add(1),
+                ruling: Ruling { serial, is_revoked: false },
+                ..Self::default()
+            },
+            None => Self { ruling, ..Self::default() },
+        };
+        self.merged(&news)
+    }
+
     /// Whether its first invite is still open. 0.5.0 kept such a row out of the book.
     pub fn is_only_invited(&self) -> bool {
         self.holder.is_none() && self.generation == 0 && self.ruling == Ruling::default()

@@ -62,7 +62,7 @@ impl Org {
     }
 
     /// Lets time pass in steps, so that the nodes run between them and their keys age.
-    fn pass(&mut self, time: Duration) {
+    pub fn pass(&mut self, time: Duration) {
         for _ in 0..time.as_secs() / (12 * 3600) {
             self.world.leap(Duration::from_hours(12));
             self.world.run(Duration::from_secs(3));

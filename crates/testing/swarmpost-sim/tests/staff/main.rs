@@ -20,6 +20,7 @@ mod outsiders;
 mod posters;
 mod revising;
 mod revising_stories;
+mod rebuilt;
 mod roll_calls;
 mod shut_out;
 mod silence;

@@ -25,6 +25,7 @@ mod owed;
 mod pages;
 mod posted_notes;
 mod questions;
+mod rebuilt_books;
 mod released;
 mod released_list;
 mod roles;

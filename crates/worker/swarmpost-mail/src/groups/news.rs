@@ -4,7 +4,7 @@ use swarmpost_base::{MailboxId, PublicKey};
 use swarmpost_store::Setting;
 
 use super::{Groups, Kept, setting};
-use crate::{Result, Row};
+use crate::{Error, Result, Row};
 
 /// For each group: present while [`Groups::is_news_late`].
 const IS_LATE: Setting<bool> = Setting::new("news is late in");
@@ -47,7 +47,9 @@ impl Groups<'_> {
     pub fn are_revocations_coming(self, key: &PublicKey, is_late: bool) -> Result<bool> {
         Ok(self.depends_on_book(key)? && self.0.staff().are_revocations_coming(is_late)?
             || self.has_suspects(key)?
-            || self.get(key)?.map_or(Ok(false), |kept| self.are_other_books_coming(&kept))?)
+            || self.get(key)?.map_or(Ok(false), |kept| {
+                Ok::<_, Error>(self.are_other_books_coming(&kept)? || self.awaits_unlisted(&kept)?)
+            })?)
     }
 
     /// Whether the news has kept a group's posts waiting, and not come since.

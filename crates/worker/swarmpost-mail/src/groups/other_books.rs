@@ -191,6 +191,7 @@ impl Groups<'_> {
         tx.changes.borrow_mut().groups = true;
         if next.id() != old_id {
             tx.set_setting(setting(SHELF, &book.0), &next)?;
+            self.note_if_rebuilt(book, &next)?;
         }
         let mut asked = tx.setting(ASKED)?.unwrap_or_default();
         // If its swarm has gone back, it is fetched from the start.
@@ -267,9 +268,11 @@ impl Groups<'_> {
 
     /// Hears which lock is in force on somebody's mailbox.
     pub(crate) fn hear_of_ruling(self, person: Address, lock: &Lock) -> Result<()> {
-        let own = self.0.staff().open_book()?;
+        let (staff, own) = (self.0.staff(), self.0.staff().open_book()?);
         let is_anothers = lock.employer().is_some_and(|by| Some(by.book) != own);
-        if !is_anothers || lock.ruling().serial == 0 || person == self.0.identity().address() {
+        let is_unlisted = staff.may_lack_rulings()? && self.0.colleague(&person)?.is_none();
+        if !(is_anothers || is_unlisted) || lock.ruling().serial == 0 || person == self.0.identity().address()
+        {
             Ok(())
         } else if self.is_revoked(&person)? {
             self.shut_out_revoked(person)

@@ -31,10 +31,11 @@ impl Groups<'_> {
                 self.answer(&mut kept)?;
             }
             self.review_sign_outs(&mut kept)?;
+            self.read_unlisted(&kept)?;
             if self.give_back(&kept)? {
                 kept = self.get(&kept.key())?.unwrap_or(kept);
             }
-            if self.awaits_names(&kept)? {
+            if self.is_put_off(&kept)? {
                 continue;
             }
             let needs_key = kept.tracker.draws_key() && self.0.outgoing().has_mail(&MailboxId(kept.key()))?;
@@ -207,13 +208,19 @@ impl Groups<'_> {
         self.get(key)?.map_or(Ok(()), |mut kept| self.step(&mut kept, work))
     }
 
-    /// Whether all that a group could do next is a change that waits for the first read of the list since an upgrade.
-    fn awaits_names(self, kept: &Kept) -> Result<bool> {
-        Ok(!kept.tracker.is_in_doubt() && kept.tracker.is_changing() && !self.0.are_names_settled()?)
+    /// Whether all that a group could do next is a change that waits: for the first read of the list since an upgrade, or
+    /// after a loss for the locks of a team's members, since it could let posts go.
+    fn is_put_off(self, kept: &Kept) -> Result<bool> {
+        let (tracker, staff) = (&kept.tracker, self.0.staff());
+        let may_free_posts = tracker.awaits_admins() && !tracker.is_removing();
+        Ok(!tracker.is_in_doubt()
+            && tracker.is_changing()
+            && (!self.0.are_names_settled()?
+                || may_free_posts && staff.is_team(kept)? && staff.is_checking_members()?))
     }
 
     pub(super) fn group_task(self, mut kept: Kept) -> Result<Option<Task>> {
-        if self.awaits_names(&kept)? {
+        if self.is_put_off(&kept)? {
             return Ok(None);
         }
         let (name, mailbox) = (TaskName::Group(kept.key()), kept.tracker.entry.charter.mailbox);

@@ -27,7 +27,7 @@ pub const BACKUP_WINDOW_BYTES: usize = 1 << 20;
 
 const MAGIC: &[u8] = b"swarmpost backup\0";
 /// Version 1 has no [`owners_mark`]. Each later one has changes that an earlier program would pass over.
-const VERSION: u8 = 5;
+const VERSION: u8 = 6;
 const MARK_BYTES: usize = 32;
 /// A frame ends with the change that passes this.
 const FRAME_BYTES: usize = 128 * 1024;
@@ -291,6 +291,8 @@ impl Devices<'_> {
         for (key, held) in unless_damaged(tx.groups().records_to_back_up().map(Some))?.unwrap_or_default() {
             changes.push(&Change::GroupRecord(key, held.into()));
         }
+        let staff = unless_damaged(tx.staff().rows_to_back_up().map(Some))?.unwrap_or_default();
+        staff.chunks(FACTS_AT_ONCE).for_each(|some| changes.push(&Change::Staff(some.into())));
         let mut people = BTreeSet::from_iter(tx.locks().latest_keys()?.into_keys());
         // With no book yet, this device knows of revocations only from the backup that it came from.
         people.extend(tx.staff().revoked()?.into_iter().chain(tx.safety_calls().people()?));

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use swarmpost_base::{MessageId, PublicKey, WallTime, codec};
 use swarmpost_envelope::{Address, Timer};
 use swarmpost_group::account::Fact;
-use swarmpost_staff::Moves;
+use swarmpost_staff::{Entry, Moves};
 use swarmpost_store::{Body, Meaning, Record};
 use swarmpost_wire::lock::Lock;
 
@@ -72,6 +72,8 @@ pub(super) enum Change {
     Labels(Vec<(MessageId, MessageId)>),
     /// A correction or withdrawal of the worker's own that has been deleted.
     DeletedRevision(Place, revisions::Revision),
+    /// Some of a registrar's rows, in case the network has lost its book.
+    Staff(Vec<Entry>),
 }
 
 impl Change {
@@ -192,6 +194,7 @@ impl Devices<'_> {
             Change::GroupRecord(key, held) => tx.groups().take_backed_up_record(&key, &held),
             Change::Revision(carried) => tx.take_revision(carried),
             Change::OfFeature(state) => tx.tell(|feature| feature.take_carried(tx, &state)),
+            Change::Staff(entries) => tx.staff().take_backed_up(entries),
             Change::Missed => self.owe_recent(),
             Change::OnlyFor(_) => Ok(()),
             Change::Conversation(key, about) => self.take_conversation(&key, about),

@@ -142,7 +142,7 @@ impl Staff<'_> {
     pub(crate) fn are_revocations_coming(self, is_late: bool) -> Result<bool> {
         let Some(by) = self.organisation()? else { return Ok(false) };
         if self.is_registrar()? {
-            return self.is_book_in_doubt();
+            return Ok(self.is_book_in_doubt()? || self.is_recovering()?);
         }
         let (groups, list) = (self.0.groups(), all_staff(&by));
         let is_same = is_late
@@ -206,6 +206,8 @@ impl Staff<'_> {
         }
         let mut staff = PEOPLE.all(self.0)?.into_iter().filter_map(|person| person.entry.active());
         staff.try_for_each(|address| self.0.locks().look(address))?;
+        self.look_at_unnamed()?;
+        self.note_writing_back()?;
         self.0.set_setting(HAS_ASKED_LOCKS, &true)
     }
 
@@ -323,7 +325,8 @@ impl Staff<'_> {
         } else if state.doubts == doubts && self.0.setting(IS_AS_NEW_AS_LIST)?.is_none() {
             self.0.set_setting(IS_AS_NEW_AS_LIST, &true)?;
         }
-        self.change_book(|state| state.doubts_answered = doubts)
+        self.change_book(|state| state.doubts_answered = doubts)?;
+        if state.doubts == doubts { self.merge_backed_up() } else { Ok(()) }
     }
 
     /// The book that this device holds, after the answer to `known`.
@@ -401,6 +404,10 @@ impl Staff<'_> {
         })?;
         let was_writing = !UNPUBLISHED.is_empty(tx)?;
         let (Rows { entries, former_names, .. }, mut changed) = (key.rows(held, state.opened), Vec::new());
+        if !is_registrar {
+            self.review_unlisted(&entries, state.opened == 0)?;
+        }
+        self.organisation()?.map_or(Ok(()), |by| tx.groups().note_if_rebuilt(by.book, held))?;
         for entry in &entries {
             let old = self.person(&entry.id)?;
             let merged = match &old {

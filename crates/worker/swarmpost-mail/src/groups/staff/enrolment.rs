@@ -9,8 +9,9 @@ use swarmpost_map::Invite;
 use swarmpost_staff::Code;
 use swarmpost_store::Setting;
 
+use super::teams::all_staff;
 use super::{Colleague, ColleagueState, Notice, Role, Staff, StaffError};
-use crate::social::{Access, InputError};
+use crate::social::{Access, InputError, Membership};
 use crate::{Result, Tx};
 
 const REQUEST: Setting<Request> = Setting::new("request to enrol");
@@ -122,11 +123,30 @@ impl Staff<'_> {
             u128::from(request.sent_at.0.abs_diff(tx.wall().0)) > REPEAT_AFTER.as_millis()
         };
         match tx.setting(REQUEST)?.filter(is_due) {
-            Some(request) if tx.enrolment()? == Enrolment::Waiting => {
+            Some(request) if self.is_unknown_to_registrar()? => {
                 tx.unless_rejected(|| self.ask_to_enrol(request.code)).map(drop)
             }
             _ => Ok(()),
         }
+    }
+
+    /// Has that request go again without waiting for its time.
+    pub(super) fn hurry_request(self) -> Result<()> {
+        let request = self.0.setting(REQUEST)?.map(|it| Request { sent_at: WallTime::default(), ..it });
+        request.map_or(Ok(()), |request| self.0.set_setting(REQUEST, &request))
+    }
+
+    /// After a loss the registrar may have forgotten a worker, and could not revoke them.
+    fn is_unknown_to_registrar(self) -> Result<bool> {
+        let (tx, Some(by)) = (self.0, self.organisation()?) else { return Ok(false) };
+        Ok(match tx.enrolment()? {
+            Enrolment::Waiting => true,
+            Enrolment::Enrolled { .. } => {
+                tx.membership(&all_staff(&by))? == Some(Membership::Removed)
+                    || !self.may_book_lack()? && self.unlisted()?.contains(&tx.identity().address())
+            }
+            _ => false,
+        })
     }
 
     pub(super) fn hear_rebuff(self, from: Address, id: &str, generation: u32, why: Rebuff) -> Result<()> {

@@ -78,7 +78,8 @@ impl Tx<'_> {
         staff.recall_teams(teams.iter().map(|team| staff.team(team)))?;
         let mut changed = Vec::new();
         for (old, new) in rows {
-            if old.as_ref().is_some_and(|old| old.entry.ruling != new.entry.ruling) {
+            if let Some(old) = old.as_ref().filter(|old| old.entry.ruling != new.entry.ruling) {
+                staff.rule_on_invite(&old.entry, &new.entry)?;
                 staff.note_order(&new.entry.id, Order::Revoke)?;
             }
             staff.decide(old.as_ref(), &new)?;

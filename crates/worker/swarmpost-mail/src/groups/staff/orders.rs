@@ -27,6 +27,7 @@ pub(super) const FAILED: Table<Failure> = Table::new(Kind::FailedOrder);
 const UNFINISHED: Table<(String, Order)> = Table::new(Kind::Unfinished);
 
 const OVERTAKEN: &str = "another of the registrar's devices has revoked or replaced them meanwhile";
+const HOLDER_UNKNOWN: &str = "their invite no longer works, but the network has had a loss, and this device may have missed its use. Whoever used it is shut out once their device, or the registrar's that enrolled them, has connected";
 const TEAMS_UNKNOWN: &str =
     "this device does not know their teams. Import the spreadsheet to bring those back";
 
@@ -136,6 +137,8 @@ impl Staff<'_> {
         let mut entry = old.entry.clone();
         if ruling.serial < Ruling::FOR_GOOD {
             entry.ruling = ruling;
+        } else if self.is_recovering()? {
+            entry = entry.under(entry.generation, ruling);
         } else if self.is_registrar()? {
             // Only the book can say what has become of their invite.
             let is_undone = ORDERS.get(self.0, fold(&entry.id).as_bytes())? == Some(Order::Reinstate);
@@ -166,6 +169,14 @@ impl Staff<'_> {
         if order == Order::Reinstate && lacks_teams {
             return self.fail_order(&entry, TEAMS_UNKNOWN);
         }
+        let is_invite = match order {
+            Order::Revoke => holder.is_none(),
+            Order::Replace => entry.former.is_empty(),
+            Order::Reinstate => false,
+        };
+        if is_invite && self.may_lack_holders()? {
+            return self.fail_order(&entry, HOLDER_UNKNOWN);
+        }
         ORDERS.remove(self.0, fold(id).as_bytes())
     }
 
@@ -180,8 +191,11 @@ impl Staff<'_> {
 
     fn fail_order(self, entry: &Entry, why: &str) -> Result<()> {
         let (tx, subject) = (self.0, fold(&entry.id));
-        let is_replacement = ORDERS.get(tx, subject.as_bytes())? == Some(Order::Replace);
-        let what = if is_replacement { "replacing" } else { "reinstating" };
+        let what = match ORDERS.get(tx, subject.as_bytes())? {
+            Some(Order::Revoke) => "revoking",
+            Some(Order::Replace) => "replacing",
+            _ => "reinstating",
+        };
         let text = format!("{what} {} is not done: {why}", in_full(entry));
         ORDERS.remove(tx, subject.as_bytes())?;
         FAILED.put(tx, subject.as_bytes(), &Failure { id: entry.id.clone(), text })

@@ -4,11 +4,12 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use swarmpost_envelope::Address;
+use swarmpost_staff::sheet::fold;
 use swarmpost_staff::{Code, Entry, Holder, Registry};
 use swarmpost_store::Setting;
 use swarmpost_wire::lock::{Lock, Ruling};
 
-use super::orders::Order;
+use super::orders::{FAILED, Order};
 use super::{Colleague, Notice, Person, Rebuff, Role, Staff, StaffError};
 use crate::social::InputError;
 use crate::table::{Kind, Table};
@@ -111,6 +112,7 @@ impl Staff<'_> {
         change(&mut new.entry);
         new.is_contested &= new.entry.generation == old.entry.generation;
         self.note_order(id, order)?;
+        self.rule_on_invite(&old.entry, &new.entry)?;
         self.doubt_teams(false)?;
         // An order that changes no row still has the teams read back.
         if new.entry.holder.is_some() {
@@ -191,7 +193,10 @@ impl Staff<'_> {
         // A device that was restored from the phrase learns here that it is one.
         self.become_registrar()?;
         match self.person(&code.id)? {
-            Some(person) if let Some(why) = self.objection(&person.entry, &from, &code)? => {
+            Some(person)
+                if let Some(why) = self.objection(&person.entry, &from, &code)?
+                    && !self.may_have_held(&from, why)? =>
+            {
                 self.rebuff(from, &code, Some(lock), why)
             }
             _ => {
@@ -212,32 +217,58 @@ impl Staff<'_> {
         }
         self.hear_reinstated()?;
         let (mut applicants, mut awaited) = (APPLICANTS.all(tx)?, BTreeSet::new());
+        if applicants.is_empty() {
+            return self.forget_read_invites();
+        }
         applicants.sort_by_key(|(place, ..)| *place);
         for (_, address, code) in applicants {
             // Of two with one invite the first wins, however slow their swarm is.
-            if awaited.contains(&code.id) || tx.locks().is_open(&address)? {
+            if self.awaits_invite(address, &code)?
+                || awaited.contains(&code.id)
+                || tx.locks().is_open(&address)?
+            {
                 awaited.insert(code.id);
                 continue;
             }
             // A restored registrar has no row until the spreadsheet is imported again.
             let Some(old) = self.person(&code.id)? else { continue };
             APPLICANTS.remove(tx, address.as_bytes())?;
-            let is_revocable =
-                tx.locks().of(&address)?.and_then(|lock| lock.employer()) == Some(code.organisation);
-            if let Some(why) =
-                self.objection(&old.entry, &address, &code)?.or((!is_revocable).then_some(Rebuff::Address))
-            {
-                self.rebuff(address, &code, tx.locks().of(&address)?, why)?;
-            } else if old.entry.active() != Some(address) {
-                let holder =
-                    Holder { enrolled_at: tx.wall().0 / 1000, address, moves: tx.locks().moves(&address)? };
-                let claim = Entry { generation: code.generation, holder: Some(holder), ..old.entry.clone() };
-                let new = Person { entry: old.entry.merged(&claim), ..old.clone() };
-                self.decide(Some(&old), &new)?;
+            let new = self.with_entry(old.clone(), self.judge_applicant(&old.entry, address, &code)?);
+            if new.entry != old.entry {
+                // A rebuff may have marked the row.
+                let is_contested = self.person(&code.id)?.is_some_and(|now| now.is_contested);
+                self.decide(Some(&old), &Person { is_contested, ..new.clone() })?;
                 changed.push((Some(old.entry), new.entry));
             }
         }
         self.follow(&changed)
+    }
+
+    /// What becomes of a row whose invite somebody has used. Locks may have rulings that the book has lost.
+    fn judge_applicant(self, entry: &Entry, address: Address, code: &Code) -> Result<Entry> {
+        let (tx, lock) = (self.0, self.0.locks().of(&address)?);
+        let of_invite = tx.locks().of(&self.invite_address(code))?.map(|lock| lock.ruling());
+        let entry = entry.under(code.generation, of_invite.unwrap_or_default());
+        let is_revocable = lock.as_ref().and_then(Lock::employer) == Some(code.organisation);
+        let ruling = lock.as_ref().map(Lock::ruling).unwrap_or_default();
+        match self.objection(&entry, &address, code)? {
+            Some(why) if is_revocable && self.may_have_held(&address, why)? => {
+                FAILED.remove(tx, fold(&entry.id).as_bytes())?
+            }
+            None if is_revocable => {}
+            why => return self.rebuff(address, code, lock, why.unwrap_or(Rebuff::Address)).map(|()| entry),
+        }
+        if entry.active() == Some(address) {
+            return Ok(entry);
+        }
+        let holder = Holder { enrolled_at: tx.wall().0 / 1000, address, moves: tx.locks().moves(&address)? };
+        let claim = Entry { generation: code.generation, holder: Some(holder), ..entry.clone() };
+        Ok(entry.merged(&claim).under(code.generation, ruling))
+    }
+
+    /// Whether somebody whose invite is withdrawn may have enrolled with it before a loss, and so must be revoked themselves.
+    fn may_have_held(self, address: &Address, why: Rebuff) -> Result<bool> {
+        Ok(why == Rebuff::Withdrawn && self.may_lack_holders()? && self.person_at(address)?.is_none())
     }
 
     fn hear_reinstated(self) -> Result<()> {

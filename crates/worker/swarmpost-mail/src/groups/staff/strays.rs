@@ -52,6 +52,10 @@ impl Staff<'_> {
 
     /// Hears that the registrar's list has another record.
     pub(super) fn seek_strays(self) -> Result<()> {
+        let is_unvouched = self.0.groups().get(&self.own_list())?.is_some_and(|it| !it.tracker.is_sound());
+        if is_unvouched && self.may_lack_rulings()? {
+            self.look_at_unnamed()?;
+        }
         self.0.db.remove_setting(HAS_GUESTS)?;
         Ok(self.0.db.remove_setting(STRAYS)?)
     }
