@@ -92,6 +92,23 @@ pub async fn ask_to_enrol(session: &Session, home: &Home) -> anyhow::Result<()> 
     Ok(())
 }
 
+/// The client for a command that writes. A device that has heard of its revocation first looks whether that has ended.
+pub async fn writer(session: &Session) -> anyhow::Result<Handle> {
+    let client = session.offline()?;
+    if client.call(ask::GetStanding {})?.access == Access::Revoked {
+        client.call(ask::CheckLock {})?;
+        client.set_online(true);
+        let look = async {
+            // Their teams come back by invitation.
+            if settled(&client).await?.access == Access::SignedIn { client.fetch().await } else { Ok(()) }
+        };
+        // Whatever comes of it, the command goes by what the device then knows.
+        tokio::time::timeout(PASSING_WAIT, look).await.ok();
+        client.set_online(false);
+    }
+    Ok(client)
+}
+
 /// Says why the swarm has refused this device's key, if that is what `error` is.
 pub async fn explain(session: &Session, error: anyhow::Error) -> anyhow::Error {
     if !matches!(error.downcast_ref(), Some(Error::Declined(Refusal::NotOwner))) {

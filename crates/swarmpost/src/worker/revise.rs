@@ -37,13 +37,13 @@ pub struct Withdraw {
 
 pub async fn correct(session: &Session, given: Correct) -> anyhow::Result<()> {
     let text = text_of(&given.text).map_err(|error| Exit::BadInput.because(error))?;
-    let client = session.offline()?;
+    let client = super::devices::writer(session).await?;
     let row = client.call(ask::Correct { row: Row(given.row), text }).map_err(doubt_queueing)?;
     send_queued(session, &client, given.delivery, row).await
 }
 
 pub async fn withdraw(session: &Session, given: Withdraw) -> anyhow::Result<()> {
-    let client = session.offline()?;
+    let client = super::devices::writer(session).await?;
     let queued = match given.to.zip(given.id) {
         Some((to, label)) => client.call(ask::WithdrawLabelled { to: ask::Who::Named(to), label }),
         None => client.call(ask::Withdraw { row: Row(given.row.unwrap_or_default()) }),

@@ -183,7 +183,7 @@ async fn queue_and_report(
         Ok::<_, Error>(ask::Post { to, packed: Packed::with_compression(message, !send.no_compress)?, label })
     };
     let posts = messages.iter().enumerate().map(post).collect::<Result<_, _>>()?;
-    let client = session.offline()?;
+    let client = super::devices::writer(session).await?;
     let mut tried = try_to_send(&client, send.delivery, posts, rows).await;
     let taken = tried.as_ref().ok().map(|tried| tried[0].line.row);
     let is_refused = match &tried {
@@ -219,7 +219,7 @@ async fn queue_and_report(
 }
 
 pub async fn got_it(session: &Session, row: Row, delivery: Delivery) -> anyhow::Result<()> {
-    let client = session.offline()?;
+    let client = super::devices::writer(session).await?;
     let receipt = client.call(ask::Acknowledge { row }).map_err(doubt_queueing)?;
     send_queued(session, &client, delivery, receipt).await
 }

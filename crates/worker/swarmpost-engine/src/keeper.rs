@@ -69,6 +69,8 @@ struct Job {
     /// Why, if that was since the last drop began.
     refusal: Option<Refusal>,
     urgency: Urgency,
+    /// Its place in the store's list of work.
+    turn: usize,
     answered_at: Option<Moment>,
     /// The time drawn for a write that must not show what caused it.
     held_until: Option<Moment>,
@@ -183,12 +185,14 @@ impl Keeper {
             let stalled = self.jobs.iter().filter(|(name, job)| job.is_stalled_notice(name)).count();
             let notices = if stalled < NOTICES_STALLED_MAX { stalled + NOTICES_FRESH_MAX } else { 0 };
             let copies = self.beat.tasks.iter().map(|name| (*name, Urgency::Optional));
-            let tasks = BTreeMap::from_iter(copies.chain(tx.jobs().tasks(notices)?));
+            let listed = copies.chain(tx.jobs().tasks(notices)?).enumerate();
+            let tasks = BTreeMap::from_iter(listed.map(|(turn, (name, urgency))| (name, (urgency, turn))));
             self.jobs
                 .retain(|name, job| job.is_open() || job.is_stalled_notice(name) || tasks.contains_key(name));
-            tasks
-                .into_iter()
-                .for_each(|(name, urgency)| self.jobs.entry(name).or_default().urgency = urgency);
+            for (name, listed) in tasks {
+                let job = self.jobs.entry(name).or_default();
+                (job.urgency, job.turn) = listed;
+            }
             self.reply_at = tx.safety_calls().next_due()?.map(|wall| (now + (wall - tx.wall()), wall));
             (self.looked_at, self.revision) = (Some(now), self.revision + 1);
         }
@@ -203,9 +207,10 @@ impl Keeper {
         }
         let is_mail_coming = reader.is_mail_coming();
         let holds_mail = self.holds_mail(tx)?;
-        for (name, job) in
-            self.jobs.iter_mut().filter(|(_, job)| !is_mail_coming || job.urgency != Urgency::Routine)
-        {
+        let jobs = self.jobs.iter_mut().filter(|(_, job)| !is_mail_coming || job.urgency != Urgency::Routine);
+        let mut jobs = Vec::from_iter(jobs);
+        jobs.sort_by_key(|(name, job)| job.precedence(**name));
+        for (name, job) in jobs {
             let room = &mut room[usize::from(yields(name))];
             let mut is_unread = || !reader.freshen_one(network, now, &tx.identity().mailbox());
             let awaits_mail = match job.urgency {
@@ -342,6 +347,12 @@ impl Job {
         self.reads.is_open() || self.writes.is_open()
     }
 
+    /// The least gets the room first. Notices go in the store's order, and not by age.
+    fn precedence(&self, name: TaskName) -> (bool, TaskName, usize) {
+        let kind = if matches!(name, TaskName::Notice(_)) { TaskName::Notice(0) } else { name };
+        (self.urgency == Urgency::Bulk, kind, self.turn)
+    }
+
     fn due_at(&self) -> Option<Moment> {
         let rested =
             self.answered_at.filter(|_| self.urgency == Urgency::Stuck).map(|at| at + STUCK_INTERVAL);
@@ -356,7 +367,7 @@ impl Job {
     /// Whether the swarm has said why it cannot be done for now, or nobody need wait to hear.
     fn is_answered(&self) -> bool {
         self.is_refused
-            || self.urgency == Urgency::Optional && self.keeps_failing()
+            || matches!(self.urgency, Urgency::Optional | Urgency::Bulk) && self.keeps_failing()
             || self.urgency == Urgency::Stuck && self.answered_at.is_some()
     }
 

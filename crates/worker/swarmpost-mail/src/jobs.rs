@@ -44,6 +44,8 @@ pub enum Urgency {
     Stuck,
     /// A sync and a fetch, both for as long as its swarm answers.
     Optional,
+    /// As [`Urgency::Optional`], but it is one of thousands, and all other work goes first.
+    Bulk,
     /// A sync, and a fetch for as long as its swarm answers.
     #[default]
     Plain,

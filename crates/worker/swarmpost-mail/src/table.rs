@@ -76,6 +76,7 @@ pub(crate) enum Kind {
     OrderGivenHere,
     AnswerInCustody,
     BackedUpRow,
+    Sweep,
 }
 
 impl<T: Serialize + DeserializeOwned> Table<T> {

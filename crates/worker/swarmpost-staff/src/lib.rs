@@ -10,6 +10,7 @@ pub mod export;
 pub mod log;
 mod moves;
 pub mod revoked;
+pub mod room;
 pub mod sheet;
 mod slot;
 

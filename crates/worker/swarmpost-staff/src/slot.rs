@@ -8,7 +8,7 @@ use swarmpost_base::codec;
 use crate::{BookKey, Entry, TeamMark, Teams};
 
 /// What is sealed is padded to a multiple of this, so that its size says little of a name's length.
-const PADDING_BYTES: usize = 64;
+pub(crate) const PADDING_BYTES: usize = 64;
 /// In each slot. The oldest go first.
 const FORMER_NAMES_BYTES_MAX: usize = 1024;
 

@@ -144,9 +144,9 @@ impl Groups<'_> {
         )
     }
 
-    /// Adds a notice that is to be sent.
-    pub fn add_notice(&self, key: &PublicKey, notice: &impl Serialize) -> Result<()> {
-        self.0.run("INSERT INTO notices VALUES (NULL, ?, NULL, 0, ?)", (key.0, self.0.seal(notice)))
+    /// Adds a notice that is to be sent after those of a lower `rank`. Each refusal adds one to that, in the column `refused`.
+    pub fn add_notice(&self, key: &PublicKey, notice: &impl Serialize, rank: u8) -> Result<()> {
+        self.0.run("INSERT INTO notices VALUES (NULL, ?, NULL, ?, ?)", (key.0, rank, self.0.seal(notice)))
     }
 
     /// Keeps a notice that counts as sent `at` that time.
@@ -160,7 +160,7 @@ impl Groups<'_> {
         Ok(self.0.rows("SELECT conversation, sealed FROM notices WHERE place = ?", [place], read)?.pop())
     }
 
-    /// The places of the first `limit` notices that are to be sent. Those that have been refused come last.
+    /// The places of the first `limit` notices that are to be sent, by rank and then by age.
     pub fn notices_to_send(&self, limit: usize) -> Result<Vec<i64>> {
         self.0.column(
             "SELECT place FROM notices WHERE sent_at IS NULL ORDER BY refused, place LIMIT ?",
@@ -187,6 +187,12 @@ impl Groups<'_> {
         let sql =
             "SELECT count(*) FROM notices WHERE sent_at IS NULL AND conversation = coalesce(?, conversation)";
         self.0.value::<u32>(sql, [key.map(|key| key.0)]).map(u64::from)
+    }
+
+    /// Whether a group has more than so many. Counting them all would take long.
+    pub fn has_more_unsent_notices(&self, key: &PublicKey, count: usize) -> Result<bool> {
+        let sql = "SELECT place FROM notices WHERE sent_at IS NULL AND conversation = ? LIMIT 1 OFFSET ?";
+        Ok(!self.0.column::<i64>(sql, (key.0, count as u32))?.is_empty())
     }
 
     /// Why each of a group's notices was last refused, by its place.

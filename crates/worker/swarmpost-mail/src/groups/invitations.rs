@@ -11,7 +11,7 @@ use swarmpost_group::{Charter, Entry, MembershipId};
 use swarmpost_store::Keys;
 use swarmpost_wire::mail::{ItemId, Op};
 
-use super::notices::{Answer, Notice, Outgoing};
+use super::notices::{Answer, Notice, Outgoing, Rank};
 use super::{Groups, Kept, Task, TaskName, staff};
 use crate::Result;
 use crate::social::is_request;
@@ -19,14 +19,31 @@ use crate::social::is_request;
 const ANSWERS_MAX: usize = 16;
 
 impl Groups<'_> {
-    pub(super) fn invite(self, kept: &Kept, person: Address, membership: MembershipId) -> Result<()> {
+    pub(super) fn invite(
+        self,
+        kept: &Kept,
+        person: Address,
+        membership: MembershipId,
+        rank: Rank,
+    ) -> Result<()> {
         let answer = self.answer_id(kept, person, membership);
-        self.notify(&kept.key(), person, self.invitation(kept, person, membership, answer))
+        self.notify_as(rank, &kept.key(), person, self.invitation(kept, person, membership, answer))
     }
 
     /// An answer to an earlier invitation says nothing of this one.
-    pub(super) fn invite_again(self, kept: &Kept, person: Address, membership: MembershipId) -> Result<()> {
-        self.notify(&kept.key(), person, self.invitation(kept, person, membership, self.0.random_id()))
+    pub(super) fn invite_again(
+        self,
+        kept: &Kept,
+        person: Address,
+        membership: MembershipId,
+        rank: Rank,
+    ) -> Result<()> {
+        self.notify_as(
+            rank,
+            &kept.key(),
+            person,
+            self.invitation(kept, person, membership, self.0.random_id()),
+        )
     }
 
     /// Keeps an invitation as if this device had just sent it.
@@ -63,7 +80,9 @@ impl Groups<'_> {
             return Ok(());
         }
         let key = kept.key();
-        kept.answers.drain(..).try_for_each(|answer| self.add_notice(&key, &Outgoing::Answer(answer)))?;
+        kept.answers
+            .drain(..)
+            .try_for_each(|answer| self.add_notice(&key, &Outgoing::Answer(answer), Rank::Word))?;
         self.put(kept)
     }
 
@@ -108,7 +127,7 @@ impl Groups<'_> {
             if let Outgoing::Notice(to, _, notice) = outgoing
                 && is_admitted
             {
-                self.notify(&key, to, *notice)?;
+                self.notify_as(Rank::OneOfCrowd, &key, to, *notice)?;
             }
         }
         Ok(())

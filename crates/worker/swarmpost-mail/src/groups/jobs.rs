@@ -148,6 +148,8 @@ impl Job for Book {
             && (outcome.is_done() || outcome.is_outdated())
         {
             tx.staff().book_put_answered(put, outcome.is_done())?;
+        } else if outcome.refusal() == Some(&Refusal::RecordFull) {
+            tx.staff().note_book_full()?;
         }
         Ok(outcome.answered_unless_outdated())
     }

@@ -31,7 +31,7 @@ impl Groups<'_> {
     /// Has a leaver's lock read, since their word of a sign-out may be late, or never have left their device.
     pub(super) fn check_leaver(self, key: &PublicKey, person: Address) -> Result<()> {
         self.await_locks(key, [person])?;
-        if self.0.locks().is_open(&person)? { Ok(()) } else { self.0.locks().look(person) }
+        self.0.locks().look_soon(person)
     }
 
     /// The same for a notice, if it would put somebody out.

@@ -338,7 +338,7 @@ impl Groups<'_> {
         if kept.tracker.entry == before {
             return Ok(());
         }
-        if self.0.check_room_for_group().is_ok() {
+        if self.is_own_team(&kept) || self.0.check_room_for_group().is_ok() {
             kept.tracker.join();
         }
         self.put(&mut kept)

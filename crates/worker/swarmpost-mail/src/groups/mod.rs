@@ -47,7 +47,7 @@ use serde::{Deserialize, Serialize};
 use swarmpost_base::{MailboxId, PublicKey, Random};
 use swarmpost_envelope::Address;
 use swarmpost_group::tracker::{Context, Effect, Pieces, Standing, Tracker, View};
-use swarmpost_group::{EventKind, Exposure};
+use swarmpost_group::{EventKind, Exposure, LISTED_MAX};
 use swarmpost_store::{Keys, Mailbox, Setting};
 
 pub use crate::jobs::{Answered, Task, TaskName, Urgency};
@@ -55,7 +55,7 @@ pub use commands::{GROUP_MEMBERS_MAX, GROUPS_MAX, Leaving};
 pub use events::{GroupEvent, GroupEventKind};
 use for_staff::Revocations;
 pub(crate) use mending::Whole;
-use notices::{Answer, Notice};
+use notices::{Answer, Notice, Rank};
 pub use owed::{Owed, OwedKind};
 pub(crate) use pages::Asked;
 pub(crate) use route::Route;
@@ -68,6 +68,9 @@ use crate::{Result, Row, Tx};
 
 /// For each group: see [`Context::waived`].
 const WAIVED: Setting<BTreeSet<Exposure>> = Setting::new("waived in");
+
+/// For each group: the record in which the device first saw that the worker was out, until they are back.
+const OUT_IN: Setting<u32> = Setting::new("first seen to be out of");
 
 /// One group's own of a setting that each has.
 fn setting<T>(what: Setting<T>, key: &PublicKey) -> Setting<T> {
@@ -233,10 +236,13 @@ impl Groups<'_> {
             }
         }
         self.put(kept)?;
+        let rank = if effects.len() > LISTED_MAX { Rank::OneOfCrowd } else { Rank::Invitation };
         for effect in effects {
             match effect {
-                Effect::Invite(person, membership) => self.invite(kept, person, membership)?,
-                Effect::InviteAgain(person, membership) => self.invite_again(kept, person, membership)?,
+                Effect::Invite(person, membership) => self.invite(kept, person, membership, rank)?,
+                Effect::InviteAgain(person, membership) => {
+                    self.invite_again(kept, person, membership, rank)?
+                }
                 Effect::AwaitAnswer(person, membership) => self.await_answer(kept, person, membership)?,
                 Effect::Vouch(admin, era) => self.notify(&key, admin, Notice::Vouch { group: key, era })?,
                 Effect::Leave(admins, membership) => {
@@ -274,7 +280,12 @@ impl Groups<'_> {
         let (tx, key) = (self.0, kept.key());
         let (old, about) = (self.get(&key)?, tx.about(&key)?.unwrap_or_default());
         if old.as_ref().and_then(Kept::may_post) == Some(false) && kept.may_post() == Some(true) {
-            kept.refused_posts = tx.db.outbox().never_saved_for(&MailboxId(key))?;
+            // That record may have had their new membership already, so that only its invitation was missing.
+            let joined = kept.tracker.membership().map(|membership| membership.joined);
+            if joined > tx.setting(setting(OUT_IN, &key))? {
+                kept.refused_posts = tx.db.outbox().never_saved_for(&MailboxId(key))?;
+            }
+            tx.db.remove_setting(setting(OUT_IN, &key))?;
         }
         let Tracker { entry, view, .. } = &kept.tracker;
         // A close that a swarm lost may have been overtaken.

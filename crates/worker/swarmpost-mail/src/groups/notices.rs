@@ -65,6 +65,16 @@ pub(super) enum Notice {
     Note(PostedNote),
 }
 
+/// Which notices leave first.
+#[derive(Clone, Copy)]
+pub(super) enum Rank {
+    /// Such as word of a sign-out, which must wait for no bulk work.
+    Word,
+    Invitation,
+    /// One of a large group's, which may take hours.
+    OneOfCrowd,
+}
+
 /// Where an inviter looks for an answer: an empty item, in a mailbox that only they can link to themselves.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(super) struct Answer(pub MailboxId, pub MessageId);
@@ -88,11 +98,15 @@ impl Outgoing {
 
 impl Groups<'_> {
     pub(super) fn notify(self, key: &PublicKey, to: Address, notice: Notice) -> Result<()> {
+        self.notify_as(Rank::Word, key, to, notice)
+    }
+
+    pub(super) fn notify_as(self, rank: Rank, key: &PublicKey, to: Address, notice: Notice) -> Result<()> {
         let id = self.0.random_id();
         if to == self.0.identity().address() {
             self.0.db.sent().expect_echo(&to.0, id)?;
         }
-        self.add_notice(key, &Outgoing::Notice(to, id, notice.into()))
+        self.add_notice(key, &Outgoing::Notice(to, id, notice.into()), rank)
     }
 
     pub(crate) fn send_grant(self, to: Address, grant: Grant) -> Result<()> {
@@ -210,8 +224,8 @@ impl Groups<'_> {
         self.log(&key, GroupEventKind::Rejected, Some(why))
     }
 
-    pub(super) fn add_notice(self, key: &PublicKey, outgoing: &Outgoing) -> Result<()> {
+    pub(super) fn add_notice(self, key: &PublicKey, outgoing: &Outgoing, rank: Rank) -> Result<()> {
         self.0.changes.borrow_mut().groups = true;
-        Ok(self.0.db.groups().add_notice(key, outgoing)?)
+        Ok(self.0.db.groups().add_notice(key, outgoing, rank as u8)?)
     }
 }

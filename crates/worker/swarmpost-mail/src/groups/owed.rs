@@ -150,9 +150,11 @@ impl Tx<'_> {
         if let count @ 1.. =
             if only.is_none() { self.staff().owed()? + groups.unsent_staff_notices()? } else { 0 }
         {
-            let text = "enrolling, revoking or signing devices out".to_owned();
+            let refused = self.staff().is_book_full()?;
+            let why = if refused { " (refused: the staff list has no room for more)" } else { "" };
+            let text = format!("enrolling, revoking or signing devices out{why}");
             let (kind, people) = (OwedKind::Staff, Vec::new());
-            all.push(Owed { key: None, group: None, kind, held: false, count, people, text, refused: false });
+            all.push(Owed { key: None, group: None, kind, held: false, count, people, text, refused });
         }
         if only.is_none() && self.staff().awaits_naming()? {
             let (kind, people) = (OwedKind::Staff, Vec::new());

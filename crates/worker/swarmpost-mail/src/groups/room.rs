@@ -2,11 +2,12 @@
 
 use swarmpost_base::PublicKey;
 use swarmpost_envelope::Address;
-use swarmpost_group::MembershipId;
 use swarmpost_group::tracker::Standing;
+use swarmpost_group::{Charter, MembershipId};
 
 use super::{GROUPS_MAX, GroupEventKind, Groups, Kept};
 use crate::Result;
+use crate::people::contacts::Group;
 use crate::social::Membership;
 
 /// Anyone can send an invitation, and each group that is read costs a stream and whatever is posted there.
@@ -48,7 +49,11 @@ impl Groups<'_> {
         let mut census = None;
         for kept in all.iter_mut().filter(|kept| kept.tracker.standing() == Standing::Invited) {
             let key = kept.key();
-            if self.has_events(&key)? {
+            if self.is_own_team(kept) {
+                kept.tracker.join();
+                self.put(kept)?;
+                continue;
+            } else if self.has_events(&key)? {
                 continue;
             }
             let now = census.take().map_or_else(|| self.census(), Ok)?;
@@ -69,15 +74,21 @@ impl Groups<'_> {
         Ok(())
     }
 
+    /// Those take no room, even on a restored device that has yet to learn that it is a registrar.
+    pub(super) fn is_own_team(self, kept: &Kept) -> bool {
+        kept.tracker.entry.charter.registrar() == Some(self.0.identity().address())
+    }
+
     fn has_room(self, census: &Census, is_trusted: bool) -> Result<bool> {
         Ok(census.active < GROUPS_MAX
             && (is_trusted || census.of_strangers < STRANGERS_GROUPS_MAX && !self.is_budget_spent()?))
     }
 
     fn census(self) -> Result<Census> {
-        let mut census = Census::default();
+        let (mut census, me) = (Census::default(), self.0.identity().address());
         for (key, about) in self.0.group_conversations()? {
-            match about.group.map(|group| group.membership) {
+            let is_own_team = |group: &Group| group.admin == me && group.nonce.starts_with(&Charter::STAFF);
+            match about.group.filter(|group| !is_own_team(group)).map(|group| group.membership) {
                 Some(Membership::Active) => {
                     census.active += 1;
                     census.of_strangers += usize::from(self.0.is_request(&key, &about)?);
@@ -87,5 +98,36 @@ impl Groups<'_> {
             }
         }
         Ok(census)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use swarmpost_base::{Random, WallTime};
+    use swarmpost_envelope::Identity;
+    use swarmpost_group::Entry;
+    use swarmpost_map::testing::TestNetwork;
+
+    use super::*;
+    use crate::Store;
+    use crate::groups::staff::team_nonce;
+
+    #[test]
+    fn a_restored_registrars_teams_take_no_room() {
+        let (me, invite) = (Identity::from_seed([1; 32]), TestNetwork::new(4, 1, 5, 1).invite);
+        let store = Store::in_memory(me, &invite, &mut Random::seed_from_u64(1)).unwrap();
+        let found = store.write(WallTime(1), |tx| {
+            for team in 0..GROUPS_MAX + 10 {
+                let name = format!("team {team}");
+                let (charter, memberships) =
+                    (Charter::new(tx.identity(), team_nonce(&name)), [MembershipId::FIRST].into());
+                tx.groups().take_entry(&Entry { charter, name, memberships, left: [].into() })?;
+            }
+            let joined =
+                tx.groups().all()?.iter().filter(|it| it.tracker.standing() == Standing::Member).count();
+            Ok((joined, tx.groups().has_room(&tx.groups().census()?, true)?))
+        });
+        assert_eq!(found.unwrap().0, (GROUPS_MAX + 10, true));
     }
 }

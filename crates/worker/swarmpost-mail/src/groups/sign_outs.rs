@@ -111,9 +111,11 @@ impl Groups<'_> {
     /// any sooner would tie their mailbox to the record. Of a crowd, each says so when they connect.
     pub(super) fn check_newcomer(self, key: &PublicKey, person: Address) -> Result<()> {
         let tx = self.0;
-        let is_crowd = tx.db.groups().unsent_notices(Some(key))? > LISTED_MAX as u64;
         // The book tells of a colleague's sign-out.
-        if is_crowd || tx.staff().vouches_for(&person)? || tx.locks().is_open(&person)? {
+        if tx.staff().vouches_for(&person)?
+            || tx.locks().is_open(&person)?
+            || tx.db.groups().has_more_unsent_notices(key, LISTED_MAX)?
+        {
             return Ok(());
         }
         tx.locks().look(person)
@@ -172,8 +174,11 @@ impl Groups<'_> {
         tx.set_setting(setting(EXPIRED, key), &expired)?;
         let mut members = tx.members_to_be(key)?;
         members.remove(&me);
-        members.iter().try_for_each(|person| tx.locks().look(*person))?;
         // A large group's locks take far longer than anything waits for them.
-        if members.len() < LISTED_MAX { self.await_locks(key, members) } else { Ok(()) }
+        if members.len() >= LISTED_MAX {
+            return members.into_iter().try_for_each(|person| tx.locks().sweep(person));
+        }
+        members.iter().try_for_each(|person| tx.locks().look(*person))?;
+        self.await_locks(key, members)
     }
 }

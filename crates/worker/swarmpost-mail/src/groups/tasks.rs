@@ -9,7 +9,7 @@ use swarmpost_wire::keeping::Receipt;
 use swarmpost_wire::mail::Op;
 use swarmpost_wire::record::{Known, RecordPage};
 
-use super::{Evidence, Groups, Kept, Route, Task, TaskName, Urgency};
+use super::{Evidence, Groups, Kept, OUT_IN, Route, Task, TaskName, Urgency, setting};
 use crate::{Error, Result};
 
 impl Groups<'_> {
@@ -176,7 +176,11 @@ impl Groups<'_> {
         let has_posts = self.0.outgoing().has_mail(&MailboxId(*key))?;
         let read_books =
             self.get(key)?.filter(|_| has_posts).map(|kept| self.other_books(&kept)).transpose()?;
+        let could_post = self.get(key)?.and_then(|kept| kept.may_post()) == Some(true);
         self.step_in(key, |tracker, cx| tracker.take_pages(cx, known, doubts, pages))?;
+        if could_post && self.get(key)?.is_some_and(|kept| kept.tracker.standing() == Standing::Removed) {
+            self.0.set_setting(setting(OUT_IN, key), &in_force.unwrap_or_default().number)?;
+        }
         self.review_backed_up_record(key)?;
         if self.administers(key)?
             && (!was_admin || in_force != Some(known.id) && self.depends_on_book(key)?)

@@ -172,7 +172,10 @@ impl SafetyCalls<'_> {
         if call.caller == tx.identity().address() {
             return Err(SafetyCallError::Yours.into());
         }
-        tx.check_access()?;
+        // They may have been reinstated since, and a call for help must be kept.
+        if !(answer.needs_help && tx.access()? == crate::social::Access::Revoked) {
+            tx.check_access()?;
+        }
         let asked_at = |call: &Call| call.answers.in_force().filter(|it| it.needs_help).map(|it| it.at);
         let bare = Answer { needs_help: answer.needs_help, ..Answer::default() };
         let deleted =

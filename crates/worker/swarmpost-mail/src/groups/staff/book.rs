@@ -2,7 +2,7 @@
 
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
-use swarmpost_base::{MailboxId, PublicKey, WallTime};
+use swarmpost_base::{MailboxId, PublicKey, WallTime, codec};
 use swarmpost_group::Secret;
 use swarmpost_group::tracker::is_time_to_repeat;
 use swarmpost_staff::sheet::fold;
@@ -36,6 +36,7 @@ const HAS_ASKED_LOCKS: Setting<bool> = Setting::new("locks are read for the book
 const IS_FORGONE: Setting<()> = Setting::new("book is not kept");
 /// Present while the book's log has not led to its record, so that the slots themselves must be fetched.
 const LACKS_SLOTS: Setting<()> = Setting::new("book's log is not enough");
+const IS_FULL: Setting<()> = Setting::new("book is full");
 /// About so many colleagues keep each lock that shuts somebody out. Any of them puts it back after a restore of every node.
 const WITNESSES: u64 = 64;
 
@@ -205,7 +206,7 @@ impl Staff<'_> {
             return Ok(());
         }
         let mut staff = PEOPLE.all(self.0)?.into_iter().filter_map(|person| person.entry.active());
-        staff.try_for_each(|address| self.0.locks().look(address))?;
+        staff.try_for_each(|address| self.0.locks().sweep(address))?;
         self.look_at_unnamed()?;
         self.note_writing_back()?;
         self.0.set_setting(HAS_ASKED_LOCKS, &true)
@@ -237,7 +238,9 @@ impl Staff<'_> {
             return Ok(None);
         };
         let mut people = Vec::new();
-        for id in UNPUBLISHED.some(tx, BULK_ROWS as u32)? {
+        // An order goes alone, so that it neither waits for an import nor is refused with one.
+        let ordered = self.unpublished_orders(BULK_ROWS)?;
+        for id in if ordered.is_empty() { UNPUBLISHED.some(tx, BULK_ROWS as u32)? } else { ordered } {
             match self.person(&id)? {
                 Some(person) => people.push(person),
                 // A repair has lost it.
@@ -256,7 +259,17 @@ impl Staff<'_> {
         Ok(put.into_iter().next().map(|put| task(Op::PutRecord(put.into()), Some(registry.admin().clone()))))
     }
 
+    /// Whether the book's swarm has refused its last write for want of room.
+    pub(crate) fn is_book_full(self) -> Result<bool> {
+        Ok(self.0.setting(IS_FULL)?.is_some() && !UNPUBLISHED.is_empty(self.0)?)
+    }
+
+    pub(crate) fn note_book_full(self) -> Result<()> {
+        self.0.set_setting(IS_FULL, &())
+    }
+
     pub(crate) fn book_put_answered(self, put: &Put, is_taken: bool) -> Result<()> {
+        self.0.db.remove_setting(IS_FULL)?;
         let held = self.book_record()?;
         let shuts_out = held.record().is_some_and(|old| old.record.poster != put.record.record.poster);
         let next = held.followed_by(put.record.clone(), put.slots.clone());
@@ -402,7 +415,7 @@ impl Staff<'_> {
             (state.opened, state.epoch, state.is_outdated) =
                 (held.id().number, state.epoch.max(key.epoch), is_outdated)
         })?;
-        let was_writing = !UNPUBLISHED.is_empty(tx)?;
+        let (was_writing, had_orders) = (!UNPUBLISHED.is_empty(tx)?, !self.unpublished_orders(1)?.is_empty());
         let (Rows { entries, former_names, .. }, mut changed) = (key.rows(held, state.opened), Vec::new());
         if !is_registrar {
             self.review_unlisted(&entries, state.opened == 0)?;
@@ -439,9 +452,9 @@ impl Staff<'_> {
             entries.iter().try_for_each(|entry| self.end_order(&entry.id))?;
         }
         self.follow(&changed)?;
-        // Readers are told once, when all has been written. The answer to the last write may have been lost.
+        // Readers are told when all orders have been written, and when all else has. The answer to the last write may have been lost.
         if let Some(by) = self.organisation()?.filter(|_| was_writing)
-            && UNPUBLISHED.is_empty(tx)?
+            && (UNPUBLISHED.is_empty(tx)? || had_orders && self.unpublished_orders(1)?.is_empty())
         {
             tx.groups().renew(&all_staff(&by))?;
         }
@@ -470,6 +483,11 @@ impl Staff<'_> {
     pub(super) fn team_marks(self) -> Result<Teams> {
         let held = self.book_record()?;
         Ok(self.book_key(&held)?.map(|key| key.rows(&held, 0).teams).unwrap_or_default())
+    }
+
+    pub(super) fn former_names_bytes(self) -> Result<usize> {
+        let held = self.book_record()?;
+        Ok(self.book_key(&held)?.map_or(0, |key| codec::encoded_len(&key.rows(&held, 0).former_names)))
     }
 
     fn book_key(self, held: &Held) -> Result<Option<BookKey>> {

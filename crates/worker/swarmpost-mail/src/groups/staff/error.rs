@@ -87,4 +87,9 @@ pub enum StaffError {
     /// Enrolling cannot be undone, and the address may be a registrar's.
     #[error("this device has yet to learn whether its address belongs to an organisation; sync first")]
     RoleUnread,
+    /// The book is one record, and must keep room for everybody's enrolment and revocation.
+    #[error(
+        "with that file the staff list would take {0}% of its room, so nothing has changed. Shorten the IDs, names and offices of the rows that are new or changed, or import fewer people"
+    )]
+    TooLarge(usize),
 }

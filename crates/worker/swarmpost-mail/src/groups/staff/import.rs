@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use swarmpost_staff::sheet::{self, Problems, Row, fold};
-use swarmpost_staff::{ALL_STAFF, Details, Entry};
+use swarmpost_staff::{ALL_STAFF, Details, Entry, Registry, room};
 
 use super::lists::Rosters;
 use super::orders::Order;
@@ -158,7 +158,41 @@ impl Tx<'_> {
             plan.rows.push((Some(old.clone()), Person { entry, ..old }));
         }
         problems.sort();
-        if problems.is_empty() { Ok(plan) } else { Err(refuse(Problems(problems)).into()) }
+        if !problems.is_empty() {
+            return Err(refuse(Problems(problems)).into());
+        }
+        self.check_room_in_book(&plan).map(|()| plan)
+    }
+
+    /// An import that only revokes is never refused.
+    fn check_room_in_book(&self, plan: &Plan) -> Result<()> {
+        if plan
+            .rows
+            .iter()
+            .all(|(old, new)| old.as_ref().is_some_and(|old| old.entry.details == new.entry.details))
+        {
+            return Ok(());
+        }
+        let (registry, before) = (Registry::of(self.identity()), PEOPLE.all(self)?);
+        let mut after = BTreeMap::from_iter(before.iter().map(|person| (&person.entry.id, person)));
+        after.extend(plan.rows.iter().map(|(_, person)| (&person.entry.id, person)));
+        let bytes = |people: Vec<&Person>| {
+            let rows = people.into_iter().map(|it| (&it.entry, it.teams.as_ref().map_or(0, BTreeSet::len)));
+            room::bytes_at_most(&registry, rows)
+        };
+        // The book keeps the names that people had while they were enrolled.
+        let renamed = plan.rows.iter().filter_map(|(old, new)| {
+            let old = &old.as_ref()?.entry;
+            let is_kept = old.details.name != new.entry.details.name && old.addresses().next().is_some();
+            is_kept.then(|| old.id.len() + old.details.name.len())
+        });
+        let new = bytes(after.into_values().collect()) + renamed.sum::<usize>();
+        let (old, former_names) = (bytes(before.iter().collect()), self.staff().former_names_bytes()?);
+        if new + former_names <= room::ROWS_BYTES_MAX || new <= old {
+            return Ok(());
+        }
+        let percent = (100 * (new + former_names)).div_ceil(room::ROWS_BYTES_MAX);
+        Err(InputError::from(StaffError::TooLarge(percent)).into())
     }
 
     /// Whether mail by a row's name may have gone to somebody else.

@@ -185,6 +185,12 @@ impl Staff<'_> {
         Ok(ORDERS.get(self.0, fold(&entry.id).as_bytes())?.is_some())
     }
 
+    /// The IDs of up to `limit` rows that have an order which the book lacks.
+    pub(super) fn unpublished_orders(self, limit: usize) -> Result<Vec<String>> {
+        let places = ORDERS.places_after(self.0, None, u32::MAX)?.into_iter();
+        places.filter_map(|place| UNPUBLISHED.get_at(self.0, place).transpose()).take(limit).collect()
+    }
+
     pub(super) fn is_in_book(self, id: &str) -> Result<bool> {
         Ok(UNPUBLISHED.get(self.0, fold(id).as_bytes())?.is_none())
     }

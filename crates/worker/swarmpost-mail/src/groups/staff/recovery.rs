@@ -54,7 +54,7 @@ impl Staff<'_> {
             let merged = old.as_ref().map_or(entry.clone(), |old| old.entry.merged(&entry));
             if old.as_ref().is_none_or(|old| old.entry != merged) {
                 // They may have been revoked since, and no team takes them back before that is known.
-                merged.active().map_or(Ok(()), |address| tx.locks().look(address))?;
+                merged.active().map_or(Ok(()), |address| tx.locks().sweep(address))?;
                 self.decide(old.as_ref(), &self.with_entry(old.clone().unwrap_or_default(), merged.clone()))?;
                 changed.push((old.map(|old| old.entry), merged));
             }
@@ -88,7 +88,7 @@ impl Staff<'_> {
     pub(super) fn look_at_unnamed(self) -> Result<()> {
         for member in self.0.members_to_be(&self.own_list())? {
             if member != self.0.identity().address() && self.person_at(&member)?.is_none() {
-                self.0.locks().look(member)?;
+                self.0.locks().sweep(member)?;
             }
         }
         Ok(())

@@ -31,6 +31,8 @@ use crate::{Result, Tx};
 
 const LOCKS: Table<Watched> = Table::new(Kind::Lock);
 const ERRANDS: Table<(Address, Errand)> = Table::new(Kind::Errand);
+/// Looks at a whole crowd's locks. They are kept apart, so that no other errand waits among them.
+const SWEEPS: Table<(Address, Errand)> = Table::new(Kind::Sweep);
 const MOVES: Table<(Address, Moves)> = Table::new(Kind::Moves);
 /// Each shard's epoch when this device last had its locks there looked at.
 const EPOCHS: Setting<Vec<EpochName>> = Setting::new("epochs of locks");
@@ -96,6 +98,20 @@ impl Locks<'_> {
         }
     }
 
+    /// The same, unless that is under way already.
+    pub(crate) fn look_soon(self, person: Address) -> Result<()> {
+        if ERRANDS.get(self.0, person.as_bytes())?.is_some() { Ok(()) } else { self.look(person) }
+    }
+
+    /// The same for one of thousands, after all other work.
+    pub(crate) fn sweep(self, person: Address) -> Result<()> {
+        if person == self.0.identity().address() || ERRANDS.get(self.0, person.as_bytes())?.is_some() {
+            return self.look(person);
+        }
+        self.0.changes.borrow_mut().groups = true;
+        SWEEPS.put(self.0, person.as_bytes(), &(person, Errand::Look(self.0.random(rand::RngExt::random))))
+    }
+
     /// Has a lock fetched, since there is something to offer for it.
     pub(crate) fn look_before_offering(self, person: Address) -> Result<()> {
         self.set_errand(person, Some(Errand::Confirm))
@@ -108,7 +124,7 @@ impl Locks<'_> {
 
     /// Everybody of whom that holds.
     pub(crate) fn open(self) -> Result<Vec<Address>> {
-        Ok(ERRANDS.all(self.0)?.into_iter().map(|(person, _)| person).collect())
+        Ok(ERRANDS.all(self.0)?.into_iter().chain(SWEEPS.all(self.0)?).map(|(person, _)| person).collect())
     }
 
     /// How many offers are not yet in force.
@@ -119,7 +135,11 @@ impl Locks<'_> {
 
     /// Whether somebody has said that they have signed a device out, and their lock has yet to be read.
     pub(crate) fn is_looking(self) -> Result<bool> {
-        Ok(ERRANDS.some(self.0, ERRANDS_AT_ONCE)?.iter().any(|(_, errand)| matches!(errand, Errand::Look(_))))
+        Ok(!SWEEPS.is_empty(self.0)?
+            || ERRANDS
+                .some(self.0, ERRANDS_AT_ONCE)?
+                .iter()
+                .any(|(_, errand)| matches!(errand, Errand::Look(_))))
     }
 
     /// The same for one person.
@@ -193,9 +213,12 @@ impl Locks<'_> {
             Errand::Look(_) => Urgency::Optional,
             _ => Urgency::Plain,
         };
-        Ok(errands
-            .into_iter()
-            .map(|(person, errand)| (TaskName::Lock(person), urgency(person, errand)))
+        let sweeps = SWEEPS.some(self.0, ERRANDS_AT_ONCE)?.into_iter();
+        Ok(sweeps
+            .map(|(person, _)| (TaskName::Lock(person), Urgency::Bulk))
+            .chain(
+                errands.into_iter().map(|(person, errand)| (TaskName::Lock(person), urgency(person, errand))),
+            )
             .chain(awaited.into_iter().map(|person| (TaskName::Lock(person), Urgency::Optional)))
             .collect())
     }
@@ -309,7 +332,8 @@ impl Locks<'_> {
     }
 
     fn errand(self, person: &Address) -> Result<Option<Errand>> {
-        Ok(ERRANDS.get(self.0, person.as_bytes())?.map(|(_, errand)| errand))
+        let errand = ERRANDS.get(self.0, person.as_bytes())?;
+        Ok(errand.or(SWEEPS.get(self.0, person.as_bytes())?).map(|(_, errand)| errand))
     }
 
     fn set_errand(self, person: Address, errand: Option<Errand>) -> Result<()> {
@@ -317,6 +341,9 @@ impl Locks<'_> {
         self.0.changes.borrow_mut().mailboxes |= person == self.0.identity().address();
         if self.is_looking_at(&person)? {
             self.0.changes.borrow_mut().outbox.push(person.mailbox());
+        }
+        if SWEEPS.get(self.0, person.as_bytes())?.is_some() {
+            SWEEPS.remove(self.0, person.as_bytes())?;
         }
         match errand {
             Some(errand) => ERRANDS.put(self.0, person.as_bytes(), &(person, errand)),
