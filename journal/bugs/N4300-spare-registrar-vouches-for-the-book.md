@@ -12,6 +12,6 @@ Status: fixed
 
 **Cost.** After a loss that takes the book's mirrors too, the registrar reads one lock for each of its staff, 32 at a time, and posts wait for the last. With 60,000 staff and a round trip of 300 ms that is about ten minutes, by arithmetic. A swarm that is down holds it up, and the registrar's sync says that a change is owed.
 
-**Limit.** The device cannot ask about an address that it has never seen, and a lock that was lost with the directory tells nobody. The other device puts both back when it connects.
+**Limit.** The device cannot ask about an address that it has never seen, and a lock that was lost with the directory tells nobody. The other device puts both back when it connects. The first became [N6027](N6027-spare-registrar-undoes-revocations.md).
 
 **Test.** `who_is_out::a_registrars_device_that_has_missed_a_revocation_…`, which failed without the fix.

@@ -15,6 +15,7 @@
 - [A change that waited assumes nothing](intents.md)
 - [The poster shuts people out](who-is-out.md)
 - [A post checks its group's record](news-before-a-post.md)
+- [A book that is written back](a-book-that-is-written-back.md)
 - [A cheap waking for staff](cheap-waking.md)
 - [A log of the book's changes](book-log.md)
 - [Posting is not administering](posters.md)

@@ -144,3 +144,18 @@ fn no_private_post_reaches_somebody_revoked_whom_the_spare_never_saw() {
         assert!(!org.reads(revoked, key, "secret"), "the revoked member reads: {is_outsider}");
     }
 }
+
+#[test]
+fn a_new_registrar_with_two_devices_suspects_no_loss() {
+    let (mut org, [_]) = Org::of(6033, 1);
+    org.registrar = device(&mut org.world);
+    org.try_sync(org.registrar);
+    org.spare();
+    org.try_sync(org.registrar);
+    org.world.command(org.registrar, |tx| tx.check_staff()).unwrap();
+    org.try_sync(org.registrar);
+    assert!(org.world.look(org.registrar, |tx| tx.has_other_devices()));
+    org.import();
+    org.order(|tx| tx.revoke_staff("0"));
+    assert_eq!(org.world.look(org.registrar, |tx| tx.staff_failures()), []);
+}

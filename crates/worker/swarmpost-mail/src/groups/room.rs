@@ -126,7 +126,7 @@ mod tests {
             }
             let joined =
                 tx.groups().all()?.iter().filter(|it| it.tracker.standing() == Standing::Member).count();
-            Ok((joined, tx.groups().has_room(&tx.groups().census()?, true)?))
+            Ok::<_, crate::Error>((joined, tx.groups().has_room(&tx.groups().census()?, true)?))
         });
         assert_eq!(found.unwrap().0, (GROUPS_MAX + 10, true));
     }

@@ -46,10 +46,12 @@ impl Groups<'_> {
         // A new device reads the list before it has any record.
         timers.list_unless_request(&key, timer)?;
         timers.note_if_longer(&key, old.and_then(|old| old.terms.timer), timer)?;
-        // No post is saved without this record, so the timer reaches all that wait. One that its author meant to go sooner
-        // still does. Only the device that set it has the clock to tell its earlier posts, which may share its second.
-        let is_own = kept.is_administered() && old.is_some_and(|old| old.view.is_some() && old.is_changing());
-        let since = if is_own { timer.set_at.saturating_add(1) } else { 0 };
+        // No post is saved without this record, so the timer reaches all that were written under it. One that its author
+        // meant to go sooner still does. An admin's own earlier post may share its second with the change.
+        let since = match old.is_some_and(|old| old.view.is_some()) {
+            true => timer.set_at.saturating_add(kept.is_administered().into()),
+            false => 0,
+        };
         for row in self.0.db.outbox().never_saved_for(&MailboxId(key))? {
             if timer.seconds > 0 && self.0.intact(row)?.is_some_and(|it| it.written_at.0 / 1000 >= since) {
                 timers.limit(row, timer.seconds)?;

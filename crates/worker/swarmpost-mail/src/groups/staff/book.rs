@@ -314,6 +314,7 @@ impl Staff<'_> {
         if keeping != self.book_keeping()? {
             self.0.set_setting(KEEPING, &keeping)?;
             if !keeping.may_lack {
+                self.0.db.remove_setting(super::recovery::IS_NEW)?;
                 self.forget_asked_locks()?;
             }
         }

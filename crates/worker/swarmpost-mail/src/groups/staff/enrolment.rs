@@ -141,7 +141,7 @@ impl Staff<'_> {
         let (tx, Some(by)) = (self.0, self.organisation()?) else { return Ok(false) };
         Ok(match tx.enrolment()? {
             Enrolment::Waiting => true,
-            Enrolment::Enrolled { .. } => {
+            Enrolment::Enrolled { .. } if tx.access()? == Access::SignedIn => {
                 tx.membership(&all_staff(&by))? == Some(Membership::Removed)
                     || !self.may_book_lack()? && self.unlisted()?.contains(&tx.identity().address())
             }

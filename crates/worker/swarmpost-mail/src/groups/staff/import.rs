@@ -71,6 +71,9 @@ impl Tx<'_> {
         if is_many && revoking != Some(missing) || revoking.unwrap_or(0) < missing {
             return Err(InputError::from(StaffError::ManyMissing { missing, of: active }).into());
         }
+        if staff.organisation()?.is_none() {
+            self.set_setting(super::recovery::IS_NEW, &())?;
+        }
         staff.become_registrar()?;
         super::orders::FAILED.clear(self)?;
         let named = teams.iter().map(String::as_str).chain([ALL_STAFF]);

@@ -20,6 +20,8 @@ const BACKED_UP: Table<Entry> = Table::new(Kind::BackedUpRow);
 const UNLISTED: Setting<BTreeSet<Address>> = Setting::new("colleagues whom the book has lost");
 /// When this device last wrote back a book that another of the registrar's devices may have changed.
 const WRITTEN_BACK_AT: Setting<WallTime> = Setting::new("book was written back at");
+/// Present on the device that made the organisation, until its first book is whole.
+pub(super) const IS_NEW: Setting<()> = Setting::new("organisation is new");
 /// For so long after that, somebody whom the book has lost may yet ask to enrol again.
 const UNSURE_FOR: Duration = Duration::from_hours(30 * 24);
 
@@ -63,13 +65,18 @@ impl Staff<'_> {
         self.follow(&changed)
     }
 
-    /// Whether this is a registrar that has yet to make its book whole. A new registrar has no book either.
+    /// Whether this is a registrar that has yet to make its book whole.
     pub(crate) fn is_recovering(self) -> Result<bool> {
         Ok(self.awaits_vouching()?
             || self.may_book_lack()?
                 && self.is_registrar()?
-                && self.0.has_other_devices()?
+                && self.may_be_behind()?
                 && !PEOPLE.is_empty(self.0)?)
+    }
+
+    /// Whether another of the registrar's devices may have written a book that this one has not seen.
+    fn may_be_behind(self) -> Result<bool> {
+        Ok(self.0.has_other_devices()? && self.0.setting(IS_NEW)?.is_none())
     }
 
     /// Whether a lock may have a ruling that the book lacks.
@@ -95,12 +102,12 @@ impl Staff<'_> {
     }
 
     pub(super) fn note_writing_back(self) -> Result<()> {
-        if self.0.has_other_devices()? { self.0.set_setting(WRITTEN_BACK_AT, &self.0.wall()) } else { Ok(()) }
+        if self.may_be_behind()? { self.0.set_setting(WRITTEN_BACK_AT, &self.0.wall()) } else { Ok(()) }
     }
 
     /// Whether somebody may have enrolled with an invite that this registrar takes for unused.
     pub(super) fn may_lack_holders(self) -> Result<bool> {
-        Ok(self.is_recovering()? && self.0.has_other_devices()?
+        Ok(self.is_recovering()? && self.may_be_behind()?
             || self.0.setting(WRITTEN_BACK_AT)?.is_some_and(|at| self.0.wall() - at < UNSURE_FOR))
     }
 
