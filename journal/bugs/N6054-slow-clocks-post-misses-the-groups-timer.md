@@ -1,6 +1,6 @@
 # N6054: with a slow clock, a post escaped its group's timer
 
-Status: fixed
+Status: open
 
 **Found by** the tester of orders (a model).
 
@@ -8,8 +8,8 @@ Status: fixed
 
 **Cause.** The member's time of writing was compared with the admin's time of setting.
 
-**Fix.** Every post that waits gets the timer. Only the device that set it compares times, which are both its own.
+**Tried.** [A patch](../experiments/timer-for-every-waiting-post.patch) gave the timer to every post that waits. That ends the bug, but a post that was written before the timer was set then disappears too. The manual says that it stays, and a test of groups holds that, so the patch was left out.
 
-**Cost.** A member's post that was written before the timer was set, and saved after, now disappears too.
+**Left to try.** Ask for the network's time with the record, as a read of the worker's list does, and correct the post's time of writing by it.
 
-**Test.** `staff::unaware::a_post_by_a_slow_clock_…`, which failed without the fix.
+**Test.** `staff::unaware::open_n6054_…`, which is expected to fail.

@@ -38,12 +38,13 @@ fn a_post_is_not_held_for_a_removal_that_was_over_before_the_device_heard_of_it(
 }
 
 #[test]
-fn a_post_by_a_slow_clock_gets_its_groups_new_timer() {
+#[should_panic(expected = "N6054")]
+fn open_n6054_a_post_by_a_slow_clock_gets_its_groups_new_timer() {
     let (mut org, [amina, bosco]) = Org::of(6054, 1);
     let team = org.key(amina, TEAM);
     org.order(|tx| tx.set_timer(&team, 60));
     org.world.set_device_clock(amina, WallTime(clock(&org.world).0 - 3_600_000));
     assert_eq!(org.post(amina, team, "the convoy leaves at five"), State::Saved);
     org.try_sync(bosco);
-    assert!(org.line(bosco, team, "the convoy leaves at five").unwrap().disappears_after.is_some());
+    assert!(org.line(bosco, team, "the convoy leaves at five").unwrap().disappears_after.is_some(), "N6054");
 }
