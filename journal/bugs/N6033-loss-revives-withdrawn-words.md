@@ -1,6 +1,6 @@
 # N6033: a loss brought withdrawn words back
 
-Status: fixed
+Status: fixed, but the third way is only mended afterwards
 
 **Found by** the tester of losses (a model).
 
@@ -8,8 +8,8 @@ Status: fixed
 
 **Cause.** A lost message went again whenever its revision could follow it.
 
-**Fix.** Withdrawn words and corrected texts never go again. Only the revision does, whichever device made it. A device that hears of a revision late takes the old words out of its outbox, and sends the revision if they have gone.
+**Fix.** Withdrawn words and corrected texts never go again. Only the revision does, whichever device made it. A device that hears of a revision late takes the old words out of its outbox, and sends the revision if they have gone. If the revision is cancelled instead, the lost words are left to their sender, who is told.
 
-**What is left.** A device does not wait for its copies before lost mail goes. In the third case a connected reader can therefore see the old words until the withdrawal follows, in the same sync.
+**What is left.** A device does not wait for its copies before lost mail goes. In the third case a connected reader can therefore see the old words until the withdrawal follows, at the first `sync` or `fetch` that reads it. Holding lost mail for that read would also hold new mail, which no copy may be read for.
 
 **Test.** `revising::withdrawing_a_lost_message_does_not_deliver_it`, and `tests::late_news` in `swarmpost-mail`.

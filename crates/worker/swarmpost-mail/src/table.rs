@@ -77,6 +77,8 @@ pub(crate) enum Kind {
     AnswerInCustody,
     BackedUpRow,
     Sweep,
+    RevisionsPutBy,
+    RevisionBlock,
 }
 
 impl<T: Serialize + DeserializeOwned> Table<T> {
@@ -152,7 +154,7 @@ impl<T: Serialize + DeserializeOwned> Table<T> {
 
 /// Where a subject's value is. All of a worker's stores agree on it, and it does not give the subject away.
 #[derive(Clone, Copy, Serialize, serde::Deserialize)]
-pub(crate) struct Place([u8; 16]);
+pub(crate) struct Place(pub [u8; 16]);
 
 impl Place {
     pub fn of(tx: &Tx, subject: &[u8]) -> Self {

@@ -70,6 +70,11 @@ impl Stubs<'_> {
             .pop())
     }
 
+    /// Whether a message has been found lost, and not saved since.
+    pub fn is_lost(&self, row: Row) -> Result<bool> {
+        self.0.value("SELECT EXISTS (SELECT 1 FROM stubs WHERE row = ? AND is_lost)", [row])
+    }
+
     /// A shard's stubs that have not been found lost, each with its message.
     pub fn in_shard<T: DeserializeOwned>(&self, shard: ShardId) -> Result<Vec<(StubId, Option<Row>, T)>> {
         self.0.rows(

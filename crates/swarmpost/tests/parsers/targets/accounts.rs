@@ -48,6 +48,7 @@ fn facts(version: u64) -> Vec<Fact> {
         Fact::Timer([7; 32], Timer { set_at: version, seconds: 60 }),
         Fact::Moved(person),
         Fact::Dated { of: [8; 32], version, at: WallTime(9 - version) },
+        Fact::Withdrawn(swarmpost_group::account::Withdrawals::of([9; 16], version)),
     ]
 }
 

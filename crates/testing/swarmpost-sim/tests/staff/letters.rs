@@ -341,8 +341,7 @@ fn a_restored_device_learns_of_a_later_withdrawal_from_its_copy() {
 }
 
 #[test]
-#[should_panic(expected = "N5091")]
-fn open_n5091_an_only_device_that_is_restored_agrees_with_its_reader_on_a_later_withdrawal() {
+fn an_only_device_that_is_restored_agrees_with_its_reader_on_a_later_withdrawal() {
     let [hers, his] = correct_from_an_older_backup(false);
-    assert_eq!(hers, his, "N5091");
+    assert!(hers.is_empty() && his.is_empty());
 }

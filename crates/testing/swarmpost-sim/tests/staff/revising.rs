@@ -397,3 +397,62 @@ fn lost_mail_has_a_new_retention() {
     assert_eq!(pair.on(pair.laptop, |tx, _| tx.line(tx.entry(row)?)).receipt, None);
     assert_eq!(pair.read(), ["leave"]);
 }
+
+#[test]
+fn lost_words_are_given_up_openly_if_their_correction_is_cancelled() {
+    let mut pair = Pair::new(6441, false);
+    let swarms = pair.org.world.back_up_swarms();
+    let row = pair.send(pair.laptop, road("north"));
+    pair.org.lose_all_since(|world| world.restore_swarms(&swarms));
+    let (correction, map) = (pair.on(pair.laptop, road("south")), pair.org.world.network().map.clone());
+    pair.on(pair.laptop, |tx, _| tx.custody(&map).follow_map().and_then(|()| tx.cancel_unsent(correction)));
+    pair.send(pair.laptop, |tx, _| tx.resend_lost(row));
+    pair.org.try_sync(pair.laptop);
+    assert_eq!(pair.read(), ["north"]);
+}
+
+#[test]
+fn a_thiefs_many_corrections_do_not_bury_its_owners_last() {
+    let mut pair = Pair::new(6078, false);
+    for level in 0..60 {
+        pair.on(pair.laptop, road(&format!("level {level}")));
+    }
+    pair.settle();
+    for level in 0..30 {
+        pair.on(pair.phone, road(&format!("forged {level}")));
+    }
+    assert!(pair.org.sign_out(pair.laptop, false));
+    pair.org.world.run(Duration::from_mins(2));
+    pair.org.try_sync(pair.phone);
+    assert_eq!(pair.read(), ["level 59"]);
+}
+
+#[test]
+fn a_withdrawal_cancels_every_correction_that_waits() {
+    let mut pair = Pair::new(6084, false);
+    for level in 0..100 {
+        pair.on(pair.laptop, road(&format!("level {level}")));
+    }
+    pair.on(pair.laptop, withdraw_road);
+    assert_eq!(pair.on(pair.laptop, |tx, _| tx.outbox_rows()), []);
+}
+
+#[test]
+fn a_former_member_is_offered_no_change() {
+    let mut pair = Pair::new(6302, true);
+    pair.send(pair.laptop, road("north"));
+    assert!(pair.lines(pair.laptop)[0].may_revise);
+    pair.send(pair.laptop, |tx, team| swarmpost_client::social::testing::leave_regardless(tx, team));
+    assert!(!pair.lines(pair.laptop)[0].may_revise);
+}
+
+#[test]
+#[should_panic(expected = "N6440")]
+fn open_n6440_the_first_words_stand_again_from_a_device_that_has_never_heard_of_the_id() {
+    let mut pair = Pair::new(6440, false);
+    for words in ["open", "closed"] {
+        pair.send(pair.laptop, road(words));
+    }
+    pair.send(pair.phone, road("open"));
+    assert_eq!(pair.read(), ["open"], "N6440");
+}

@@ -6,6 +6,7 @@ mod blocks;
 mod names;
 mod record;
 mod released;
+mod withdrawals;
 
 use std::collections::BTreeMap;
 
@@ -17,6 +18,7 @@ use swarmpost_wire::mail::Era;
 pub use blocks::{Came, Decision, Decisions};
 pub use names::{Claim, Claims, NOBODY, NameHash, Use};
 pub use record::AccountRecord;
+pub use withdrawals::Withdrawals;
 
 use crate::Entry;
 
@@ -87,6 +89,8 @@ pub enum Fact {
         /// The time.
         at: WallTime,
     },
+    /// Messages that the worker has taken back.
+    Withdrawn(Withdrawals),
 }
 
 /// That a device is in use. Of two for the same device and key, the greater wins.
@@ -127,6 +131,8 @@ pub enum Subject {
     TimerSetters([u8; 32]),
     /// Another subject's hash.
     Dated([u8; 32]),
+    /// A share of the withdrawals.
+    Withdrawn(u8),
 }
 
 impl Subject {
@@ -151,6 +157,7 @@ impl Fact {
             Self::Timer(of, _) => Subject::Timer(*of),
             Self::TimerSetters { of, .. } => Subject::TimerSetters(*of),
             Self::Dated { of, .. } => Subject::Dated(*of),
+            Self::Withdrawn(it) => Subject::Withdrawn(it.share),
             Self::Moved(group) => Subject::Moved(*group),
             Self::Device(id) => Subject::Device(*id),
             Self::Word { .. } => Subject::Word(blake3::hash(&codec::encode(self)).into()),
@@ -196,6 +203,7 @@ impl Fact {
             (Self::Blocks { person, mailbox, decisions }, Self::Blocks { decisions: theirs, .. }) => {
                 Self::Blocks { person: *person, mailbox: *mailbox, decisions: decisions.merged(theirs) }
             }
+            (Self::Withdrawn(own), Self::Withdrawn(theirs)) => Self::Withdrawn(own.merged(theirs)),
             (Self::Presence(own), Self::Presence(theirs)) => Self::Presence(*own.max(theirs)),
             (Self::Timer(of, own), Self::Timer(_, theirs)) => Self::Timer(*of, *own.max(theirs)),
             (

@@ -37,6 +37,7 @@ impl Groups<'_> {
             match fact {
                 Fact::Block { .. } => self.follow_block(fact)?,
                 Fact::Blocks { person, mailbox, .. } => self.0.recall_spared_mail(person, mailbox)?,
+                Fact::Withdrawn(listed) => self.0.take_withdrawals(listed)?,
                 Fact::Word { group, .. } => self.share_words(group)?,
                 Fact::Group { entry, .. } => _ = owners.insert(entry.charter.conversation()),
                 _ => {}

@@ -74,6 +74,7 @@ impl Groups<'_> {
 
     /// Has the device look at what no mailbox shows: whether its list has changed or been lost, and likewise the book.
     pub fn look_for_news(self) -> Result<()> {
+        self.0.list_withdrawals()?;
         self.check_list().and_then(|()| self.0.staff().check_book())
     }
 

@@ -97,6 +97,7 @@ impl Tx<'_> {
         if self.entry(row)?.notice {
             Err(InputError::NoticeStays.into())
         } else if self.cancel(row)? {
+            self.review_cancelled(row)?;
             Ok(*self.entry(row)?.latest_state() == State::Abandoned)
         } else {
             Err(InputError::NotInOutbox(row).into())

@@ -14,6 +14,7 @@ mod late_news;
 mod layers;
 mod listing;
 mod lost;
+mod many_revisions;
 mod packing;
 mod quotes;
 mod receipts;

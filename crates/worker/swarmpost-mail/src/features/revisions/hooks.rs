@@ -5,7 +5,8 @@ use swarmpost_base::PublicKey;
 use swarmpost_store::Record;
 
 use super::Version;
-use super::subject::{REVISIONS, Revision, Subject};
+use super::lists::{LATEST, Revision};
+use super::subject::Subject;
 use crate::letters::delivery::Reach;
 use crate::letters::hooks::{Feature, FeatureState};
 use crate::letters::take::{Letter, Via};
@@ -41,14 +42,14 @@ impl Tx<'_> {
 
     /// The first `limit` places after one, of the messages that have revisions.
     pub(crate) fn revised_after(&self, place: Option<Place>, limit: u32) -> Result<Vec<Place>> {
-        REVISIONS.places_after(self, place, limit)
+        LATEST.places_after(self, place, limit)
     }
 
     /// The worker's own revisions of a message whose letters have been deleted. Without them a restored device would
     /// take its first words for its last.
     pub(crate) fn deleted_revisions(&self, place: Place) -> Result<Vec<Revision>> {
         let mut deleted = Vec::new();
-        for revision in REVISIONS.get_at(self, place)?.unwrap_or_default() {
+        for revision in LATEST.get_at(self, place)?.unwrap_or_default() {
             if revision.letter.is_own() && !self.db.carrying().has_outgoing(revision.letter.id)? {
                 deleted.push(revision);
             }
@@ -78,7 +79,9 @@ impl Feature for Hooks {
     }
 
     fn dated(&self, tx: &Tx, row: Row, conversation: &PublicKey, record: &Record) -> Result<()> {
-        tx.hide_if_needless(row, conversation, record)
+        let version = Version::of(*conversation, record);
+        version.hide_if_needless(tx, row, record)?;
+        version.list_if_withdrawal(tx)
     }
 
     fn mended(&self, tx: &Tx, conversation: &PublicKey, record: &Record) -> Result<()> {
@@ -122,6 +125,7 @@ impl Feature for Hooks {
         })?;
         if matches!(tx.entry(row)?.state, State::Cancelled | State::Queued | State::Refused(_)) {
             subject.edit(tx, |all| all.retain(|it| it.letter.id != record.id))?;
+            subject.give_up_uncovered(tx)?;
         }
         Ok(())
     }

@@ -2,12 +2,13 @@
 
 use swarmpost_base::PublicKey;
 use swarmpost_envelope::Packed;
-use swarmpost_store::Record;
+use swarmpost_store::{Loss, Phase, Record};
 
-use super::subject::{RIVALS_MAX, Revision, Subject};
+use super::lists::Revision;
+use super::subject::{RIVALS_MAX, Subject};
 use super::{Stands, Version, has_file};
 use crate::letters::delivery::Reach;
-use crate::{Error, Result, Tx};
+use crate::{Error, Result, Row, Tx};
 
 impl Subject {
     /// Queues one of the worker's revisions again, under its own ID. Returns whether that could be done.
@@ -22,6 +23,21 @@ impl Subject {
             Err(Error::Damaged(_)) => Ok(false),
             queued => Ok(queued?.is_some()),
         }
+    }
+
+    /// Leaves to their author the lost words that did not go again, if the revision that stood for them never will.
+    pub(super) fn give_up_uncovered(&self, tx: &Tx) -> Result<()> {
+        for row in self.rows(tx, &self.all(tx, None)?)? {
+            if tx.db.stubs().is_lost(row)?
+                && let listed = tx.listed(row)?
+                && listed.phase == Phase::Done
+                && !tx.what_stands(&self.conversation, &listed.record)?.is_void()
+            {
+                tx.db.deliveries().note_saved(row)?;
+                tx.db.messages().lose(row, Loss::GivenUp)?;
+            }
+        }
+        Ok(())
     }
 }
 
@@ -45,6 +61,13 @@ impl Tx<'_> {
         let version = Version::of(*conversation, record);
         let last = version.successor(self, Reach::OnItsWay)?.filter(|last| !last.is_withdrawal);
         last.map_or(Ok(false), |last| version.subject.send_again(self, last))
+    }
+
+    /// Hears that the worker has cancelled a letter.
+    pub(crate) fn review_cancelled(&self, row: Row) -> Result<()> {
+        let listed = self.listed(row)?;
+        let Version { subject, revision, .. } = Version::of(listed.conversation, &listed.record);
+        revision.map_or(Ok(()), |_| subject.give_up_uncovered(self))
     }
 
     /// Hears of a revision that another of the worker's devices has saved.

@@ -4,6 +4,8 @@
 //! matter, and what a thief has withdrawn comes back once the theft is known.
 
 mod hooks;
+mod listed;
+mod lists;
 mod lost;
 mod repeats;
 mod subject;
@@ -17,7 +19,7 @@ use swarmpost_envelope::{Kind, Message};
 use swarmpost_store::{Body, Listed, Loss, Record};
 
 pub(crate) use self::hooks::{Carried, Hooks};
-pub(crate) use self::subject::Revision;
+pub(crate) use self::lists::Revision;
 use self::subject::Subject;
 pub use self::writing::CORRECTION_BYTES_MAX;
 use super::witness::Witness;
@@ -31,7 +33,7 @@ const FORMER_CHARACTERS: usize = 1000;
 /// What a revision's letter holds as its data. A repeat adds the ID of the letter whose words it says again.
 #[derive(Serialize, Deserialize)]
 struct Terms {
-    /// Its author's clock in seconds, or one more than the last version that they knew.
+    /// Its author's clock in milliseconds, or one more than the last version that they knew.
     version: u64,
     /// That of the first message, by which a program may know it.
     label: Option<String>,
@@ -204,7 +206,8 @@ impl Tx<'_> {
             line.may_revise = entry.from == self.identity().address()
                 && matches!(line.kind, Kind::Message | Kind::Correction)
                 && entry.state != State::Cancelled
-                && !line.is_order;
+                && !line.is_order
+                && (line.group.is_none() || self.check_may_post(&entry.conversation).is_ok());
             return Ok(());
         };
         let text = std::mem::take(&mut line.text);

@@ -4,7 +4,7 @@ use swarmpost_base::{MessageId, PublicKey};
 use swarmpost_store::{Body, Record};
 
 use super::Version;
-use super::subject::Revision;
+use super::lists::Revision;
 use crate::features::witness::Witness;
 use crate::letters::delivery::Reach;
 use crate::letters::take::short_hash;
@@ -34,9 +34,7 @@ impl Version {
             return Ok(None);
         }
         let mut others = subject.all(tx, self.saved_at)?;
-        others.retain(|it| {
-            it.letter.id != self.id && it.letter != Witness::NOBODY && (!own.is_withdrawal || *it < own)
-        });
+        others.retain(|it| it.letter.id != self.id && !it.is_bare() && (!own.is_withdrawal || *it < own));
         let shown = match subject.standing(tx, &others, Reach::Saved)? {
             Some(last) if !is_certain(last)? => return Ok(None),
             Some(last) if last.is_withdrawal => return Ok(Some(Needless::Overtaken)),
@@ -97,23 +95,22 @@ impl Version {
         })?;
         Ok(true)
     }
+
+    /// Hears that a letter of this device's has been saved. A needless one loses its line. The last such is kept, for
+    /// the worker's other devices and in case it is lost.
+    pub(super) fn hide_if_needless(&self, tx: &Tx, row: Row, record: &Record) -> Result<()> {
+        if self.note(tx, record)? && !tx.is_hidden(row)? {
+            tx.delete_hidden_revisions(self)?;
+            tx.db.relations().add(row, &self.subject.conversation, true, record.purpose.about)?;
+        }
+        Ok(())
+    }
 }
 
 impl Tx<'_> {
     /// Whether a letter says only what its conversation shows already.
     pub(crate) fn is_needless_revision(&self, conversation: &PublicKey, record: &Record) -> Result<bool> {
         Ok(Version::of(*conversation, record).why_needless(self, record)?.is_some())
-    }
-
-    /// Hears that a letter of this device's has been saved. A needless one loses its line. The last such is kept, for
-    /// the worker's other devices and in case it is lost.
-    pub(super) fn hide_if_needless(&self, row: Row, conversation: &PublicKey, record: &Record) -> Result<()> {
-        let version = Version::of(*conversation, record);
-        if version.note(self, record)? && !self.is_hidden(row)? {
-            self.delete_hidden_revisions(&version)?;
-            self.db.relations().add(row, conversation, true, record.purpose.about)?;
-        }
-        Ok(())
     }
 
     pub(super) fn delete_hidden_revisions(&self, Version { subject, .. }: &Version) -> Result<()> {

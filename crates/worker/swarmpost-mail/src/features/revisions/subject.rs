@@ -7,58 +7,22 @@
 use std::time::Duration;
 
 use data_encoding::HEXLOWER;
-use serde::{Deserialize, Serialize};
 use swarmpost_base::{MessageId, PublicKey, WallTime, codec};
 
 use super::Version;
+use super::lists::{self, Revision};
 use crate::features::witness::Witness;
 use crate::letters::delivery::Reach;
 use crate::letters::repeats::spelt_id;
 use crate::social::Doubt;
-use crate::table::{self, Place, Table};
+use crate::table::Place;
 use crate::{MessageRef, Result, Row, Tx};
 
-/// For each message that has any, in rising order. They outlast their letters, or deleting one would revive the old words.
-pub(super) const REVISIONS: Table<Vec<Revision>> = Table::new(table::Kind::Revisions);
 /// Each version knows of those before it, but for the few that other devices wrote meanwhile.
 pub(super) const RIVALS_MAX: usize = 8;
 /// A version that is later than its saving by more than this has come from a fast clock.
 const CLOCK_ERROR_MAX: Duration = Duration::from_secs(60);
 
-/// Of two, the greater stands, unless its clock was fast. So a withdrawal is final.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Revision {
-    pub(super) is_withdrawal: bool,
-    pub(super) version: u64,
-    /// The letter that has its words. After a repeat, that may be the first message.
-    pub(super) letter: Witness,
-}
-
-impl Revision {
-    fn claimed_time(self) -> WallTime {
-        WallTime(self.version.saturating_mul(1000))
-    }
-
-    fn is(self, other: Self) -> bool {
-        (self.version, self.letter.id) == (other.version, other.letter.id)
-    }
-
-    /// Adds it to the list at a place, unless it is there.
-    pub(crate) fn add_at(self, tx: &Tx, place: Place) -> Result<()> {
-        let mut all = REVISIONS.get_at(tx, place)?.unwrap_or_default();
-        if self.insert_into(&mut all) { REVISIONS.put_at(tx, place, &all) } else { Ok(()) }
-    }
-
-    pub(super) fn insert_into(self, all: &mut Vec<Self>) -> bool {
-        let is_new = !all.iter().any(|known| known.is(self));
-        if is_new {
-            all.insert(all.partition_point(|known| *known < self), self);
-        }
-        is_new
-    }
-}
-
-#[derive(Clone)]
 pub(super) struct Subject {
     pub conversation: PublicKey,
     pub first: MessageRef,
@@ -72,7 +36,7 @@ impl Subject {
     }
 
     /// The last bytes of a labelled ID stand only for its packing.
-    fn place_of_id(&self, tx: &Tx, id: MessageId) -> Place {
+    pub fn place_of_id(&self, tx: &Tx, id: MessageId) -> Place {
         Place::of(
             tx,
             &codec::encode(&(self.conversation, self.first.author, &id.0[..MessageId::CONTENT_BYTES])),
@@ -93,23 +57,34 @@ impl Subject {
         self.places(tx).try_for_each(|place| revision.add_at(tx, place))
     }
 
-    pub fn edit(&self, tx: &Tx, edit: impl Fn(&mut Vec<Revision>)) -> Result<()> {
-        self.places(tx).try_for_each(|place| {
-            let mut all = REVISIONS.get_at(tx, place)?.unwrap_or_default();
-            edit(&mut all);
-            REVISIONS.put_at(tx, place, &all)
-        })
+    pub fn edit(&self, tx: &Tx, change: impl Fn(&mut Vec<Revision>)) -> Result<()> {
+        self.places(tx).try_for_each(|place| lists::edit(tx, place, &change))
     }
 
-    /// The revisions that bear on a version which was `saved_at` some time, in rising order.
+    /// The revisions that bear on a version which was `saved_at` some time, in rising order. Of many, it has the latest.
     ///
     /// A swarm forgets a label, and a device that never knew it may then use it anew. So what shares only the label
     /// does not bear on anything that was saved after it.
     pub fn all(&self, tx: &Tx, saved_at: Option<WallTime>) -> Result<Vec<Revision>> {
-        let list = |place| REVISIONS.get_at(tx, place).map(Option::unwrap_or_default);
+        self.listed(tx, saved_at, |revision| self.counts(tx, revision, Reach::OnItsWay))
+    }
+
+    /// Every revision, however many there are.
+    pub fn every(&self, tx: &Tx) -> Result<Vec<Revision>> {
+        self.listed(tx, None, |_| Ok(false))
+    }
+
+    fn listed(
+        &self,
+        tx: &Tx,
+        saved_at: Option<WallTime>,
+        is_enough: impl Fn(Revision) -> Result<bool>,
+    ) -> Result<Vec<Revision>> {
+        let list = |place| lists::read(tx, place, &is_enough);
         let mut all = list(self.place_of_id(tx, self.first.id))?;
         if let Some(printed) = self.label.as_deref().and_then(spelt_id) {
-            list(self.place_of_id(tx, printed))?.into_iter().for_each(|it| _ = it.insert_into(&mut all));
+            all.extend(list(self.place_of_id(tx, printed))?);
+            all.sort();
         }
         let since = saved_at.filter(|_| self.label.is_some());
         let mut by_name = list(self.place_of_name(tx))?;
@@ -120,6 +95,7 @@ impl Subject {
             }
         }
         all.sort();
+        all.dedup();
         Ok(all)
     }
 

@@ -4,7 +4,8 @@ use swarmpost_base::{MessageId, PublicKey, codec};
 use swarmpost_envelope::{Kind, Message, Packed};
 use swarmpost_store::Meaning;
 
-use super::subject::{RIVALS_MAX, Revision, Subject};
+use super::lists::Revision;
+use super::subject::{RIVALS_MAX, Subject};
 use super::{Terms, Version};
 use crate::features::witness::Witness;
 use crate::letters::delivery::Reach;
@@ -56,7 +57,7 @@ impl Subject {
     /// Queues the next version.
     fn revise(&self, tx: &Tx, kind: Kind, given: &Packed, repeats: Option<MessageId>) -> Result<Row> {
         let Message { text, urgent, .. } = given.message();
-        let mut version = tx.wall().0 / 1000;
+        let mut version = tx.wall().0;
         for last in self.all(tx, None)?.into_iter().rev() {
             if last.is_withdrawal == (kind == Kind::Withdrawal) && !self.is_thiefs(tx, last)? {
                 version = version.max(last.version.saturating_add(1));
@@ -131,7 +132,7 @@ impl Subject {
     }
 
     fn withdraw(&self, tx: &Tx) -> Result<Row> {
-        let all = self.all(tx, None)?;
+        let all = self.every(tx)?;
         if let Some(last) = self.standing(tx, &all, Reach::Perhaps)?.filter(|last| last.is_withdrawal)
             && let Some(row) = self.waiting(tx, last.letter.id)?
         {
@@ -147,9 +148,7 @@ impl Subject {
         }
         match tx.find(&self.conversation, self.first.id, true)?.filter(|_| !may_have_left) {
             // This device still notes the withdrawal, or a feed's repeat would send it.
-            Some(row) => self
-                .add(tx, Revision { is_withdrawal: true, version: 0, letter: Witness::NOBODY })
-                .map(|()| row),
+            Some(row) => self.add(tx, Revision::bare(Witness::NOBODY)).map(|()| row),
             None => self.revise(tx, Kind::Withdrawal, &Packed::new(&Message::default())?, None),
         }
     }
@@ -212,11 +211,11 @@ impl Tx<'_> {
             first: MessageRef { author: self.identity().address(), id },
             label,
         };
+        let label = Some(labels::stand_in(label).unwrap_or_else(|| label.to_owned()));
         Ok(match self.meaning(conversation, id)?.map(|meaning| meaning.revises) {
-            None => None,
-            Some(None) => {
-                Some(subject(id, Some(labels::stand_in(label).unwrap_or_else(|| label.to_owned()))))
-            }
+            // A swarm may have said that another device's message has it.
+            None => self.tied_id(conversation, id)?.map(|id| subject(id, label)),
+            Some(None) => Some(subject(id, label)),
             Some(Some((first, false))) => Some(subject(first, None)),
             // The ID is a deleted revision's. Programs know its message by a label, which only another version can give.
             Some(Some((first, true))) => {
