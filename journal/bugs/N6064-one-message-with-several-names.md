@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** Revisions were listed under 13 bytes of an ID, which depend on the words. Two devices can give one message different IDs, and its reader keeps only one of them.
 
-**Fix.** A labelled message's revisions are also listed under its label, and a printed ID counts as a label. The author prefers a saved copy to its own, and an echo finishes a cancelled post. A deleted revision's ID remembers what it revised. The old lists are read as they are, so no store is converted.
+**Fix.** A labelled message's revisions are also listed under its label, and a printed ID counts as a label. The author prefers a saved copy to its own, and an echo finishes a cancelled post. A deleted revision's ID remembers what it revised. The old lists are read as they are, so no store is converted. The seeded story then found two more ways: a device that knew a label only as taken, or only from corrections, could neither revise nor withdraw it.
 
 **Cost.** A line takes one or two more lookups, and a labelled revision is listed twice.
 
@@ -16,4 +16,4 @@ Status: fixed
 
 **What is left.** If every version of a labelled message has been deleted, a correction's ID no longer leads to the label that programs know it by. `withdraw` then exits with 2, and the label itself still works.
 
-**Test.** `revising::` in the simulator's tests of staff, in five tests.
+**Test.** `revising::` in the simulator's tests of staff, in five tests, and `revising_stories::`.

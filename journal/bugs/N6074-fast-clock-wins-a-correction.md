@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** A version is its author's clock, and the greater stood.
 
-**Fix.** A version that is over a minute later than its saving gives way to one that was both written and saved over a minute after that saving. Authors date their own revisions by the stub, so they judge as readers do.
+**Fix.** A version that is over a minute later than its saving gives way to one that was written over a minute after that saving, by a clock that was not fast too. See [N6362](N6362-two-fast-clocks.md). Authors date their own revisions by the stub, so they judge as readers do.
 
 **What is left.** A correction from a slow clock looks like one that was written earlier and waited, so it still loses to one that its device had not heard of.
 

@@ -302,6 +302,37 @@ fn a_later_correction_stands_over_one_from_a_fast_clock() {
 }
 
 #[test]
+fn of_two_equally_fast_clocks_the_later_correction_stands() {
+    let mut pair = Pair::new(6362, false);
+    pair.send(pair.laptop, road("north"));
+    pair.settle();
+    for (device, words) in [(pair.laptop, "south"), (pair.phone, "east")] {
+        pair.org.world.set_device_clock(device, clock(&pair.org.world) + Duration::from_hours(1));
+        pair.on(device, road(words));
+        pair.org.world.run(Duration::from_secs(2));
+    }
+    pair.org.try_sync(pair.phone);
+    pair.org.world.run(Duration::from_secs(70));
+    pair.org.try_sync(pair.laptop);
+    assert_eq!(pair.read(), ["east"]);
+}
+
+#[test]
+fn a_withdrawal_covers_a_later_correction_of_a_taken_id() {
+    let mut pair = Pair::new(6085, false);
+    for words in ["south", "east"] {
+        pair.on(pair.phone, road(words));
+    }
+    pair.send(pair.laptop, road("north"));
+    pair.send(pair.laptop, withdraw_road);
+    pair.org.world.run(Duration::from_secs(2));
+    // Its reader may get it before this device has heard anything.
+    pair.org.world.set_online(pair.phone, true);
+    pair.org.world.run(Duration::from_secs(10));
+    assert_eq!(pair.read(), NOTHING);
+}
+
+#[test]
 fn a_corrected_file_is_found_by_its_name_and_goes_again_after_its_expiry() {
     let mut pair = Pair::with_retention(6082, false, RETENTION);
     let row = pair.send(pair.laptop, |tx, to| tx.post(to, report(), None));

@@ -32,6 +32,7 @@ fn change(pair: &mut Pair, device: Worker, label: &str, words: Option<&str>) -> 
         None => tx.withdraw_labelled(&pair.hers, label),
     });
     assert!(matches!(done, Ok(_) | Err(Error::Input(_))), "{done:?}");
+    println!("{device:?} gives {label} {words:?}: {done:?}");
     done.is_ok()
 }
 
@@ -57,6 +58,8 @@ fn tell(seed: u64) {
             }),
             10 => backup = pair.on(device, |tx, _| backup_of(tx)),
             11 => {
+                // What a device has never told the others, they cannot act on.
+                [pair.phone; 2].into_iter().for_each(|it| pair.org.try_sync(it));
                 pair.phone = pair.org.restore(pair.laptop);
                 pair.on(pair.phone, |tx, _| take_backup(tx, &backup));
             }
@@ -86,6 +89,12 @@ fn tell(seed: u64) {
             }
             pair.org.try_sync(device);
             pair.settle();
+        }
+        for device in [pair.laptop, pair.phone, pair.reader] {
+            for Line { row, id, state, text, former_text, revises, withdrawn, .. } in pair.lines(device) {
+                let name = revises.map_or(id, |it| format!("of {}", it.id));
+                println!("{device:?} #{row} {name} {state:?} {text:?} {former_text:?} {withdrawn}");
+            }
         }
         let shown = standing(&pair, pair.reader).remove(label).unwrap_or_default();
         assert_eq!(shown, last.as_slice(), "{told}");

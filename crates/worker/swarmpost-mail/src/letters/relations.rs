@@ -1,7 +1,7 @@
 //! Letters about other letters. Each names the other by its author and ID, and the two are joined when they are read.
 //! So it makes no difference which arrives first, or by which way.
 
-use swarmpost_base::PublicKey;
+use swarmpost_base::{MailboxId, PublicKey};
 use swarmpost_store::{Listed, Record, Time};
 
 use crate::letters::stored;
@@ -60,7 +60,8 @@ impl Tx<'_> {
             _ if rules.is_shown || !rules.is_kept => rules.is_kept,
             _ if self.subject_of_hidden(conversation, record)?.is_some() => true,
             Some(about) => {
-                !self.gate().is_request(conversation)? && !self.has_had(conversation, record, about)?
+                !self.gate().is_request(conversation)?
+                    && !self.has_had(conversation, &record.mailbox, about)?
             }
             None => false,
         })
@@ -69,12 +70,12 @@ impl Tx<'_> {
     pub(crate) fn has_had(
         &self,
         conversation: &PublicKey,
-        beside: &Record,
+        mailbox: &MailboxId,
         letter: MessageRef,
     ) -> Result<bool> {
         let is_own = letter.author == self.identity().address();
         Ok(is_own && self.meaning(conversation, letter.id)?.is_some()
-            || !self.first_sight(&beside.mailbox, letter.id)?
+            || !self.first_sight(mailbox, letter.id)?
             || !self.first_sight(&self.identity().mailbox(), letter.id)?)
     }
 

@@ -2,6 +2,8 @@
 //!
 //! A feed may correct one message without end, so all but the latest are put by. They are read only if none of those counts.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{WallTime, codec};
 
@@ -17,6 +19,8 @@ const PUT_BY: Table<(u32, Revision)> = Table::new(Kind::RevisionsPutBy);
 const BLOCKS: Table<Vec<Revision>> = Table::new(Kind::RevisionBlock);
 /// So many stay when a block is put by.
 const LATEST_KEPT: usize = 24;
+/// A clock that seems to be out by less is believed.
+const CLOCK_ERROR_MAX: Duration = Duration::from_secs(60);
 /// Releases up to 0.7.0 counted seconds, which stay below this for 3,000 years.
 const MILLISECONDS_FROM: u64 = 100_000_000_000;
 
@@ -39,8 +43,10 @@ impl Revision {
         self == Self::bare(self.letter)
     }
 
-    pub(super) fn claimed_time(self) -> WallTime {
-        WallTime(if self.version < MILLISECONDS_FROM { self.version * 1000 } else { self.version })
+    /// Whether its version is clearly later than a time. If that is when it was saved, its clock was fast.
+    pub(super) fn claims_to_follow(self, time: WallTime) -> bool {
+        let claimed = if self.version < MILLISECONDS_FROM { self.version * 1000 } else { self.version };
+        WallTime(claimed) - time > CLOCK_ERROR_MAX
     }
 
     /// Adds it to the list at a place, unless it is there.

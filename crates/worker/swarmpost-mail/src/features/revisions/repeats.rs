@@ -33,11 +33,19 @@ impl Version {
         if !is_certain(own)? || subject.reach(tx, self.id)? < Reach::Saved {
             return Ok(None);
         }
-        let mut others = subject.all(tx, self.saved_at)?;
+        let mut others = self.revisions(tx)?;
         others.retain(|it| it.letter.id != self.id && !it.is_bare() && (!own.is_withdrawal || *it < own));
         let shown = match subject.standing(tx, &others, Reach::Saved)? {
             Some(last) if !is_certain(last)? => return Ok(None),
-            Some(last) if last.is_withdrawal => return Ok(Some(Needless::Overtaken)),
+            Some(last) if last.is_withdrawal => {
+                // Its label may have been used anew since.
+                let mut is_later = false;
+                for row in subject.copies(tx)? {
+                    let copy = tx.intact(row)?.filter(|it| !it.id.says_same(subject.first.id));
+                    is_later |= copy.and_then(|it| it.saved_at) > subject.date_of(tx, last)?;
+                }
+                return Ok((!is_later).then_some(Needless::Overtaken));
+            }
             _ if own.is_withdrawal => return Ok(None),
             Some(last) if last.version > own.version && self.successor(tx, Reach::Saved)?.is_some() => {
                 return Ok(Some(Needless::Overtaken));
@@ -50,7 +58,7 @@ impl Version {
                 && (self.repeats == Some(shown)
                     && tx.has_had(
                         &subject.conversation,
-                        record,
+                        &record.mailbox,
                         MessageRef { id: shown, ..subject.first },
                     )?
                     || tx.db.seen().contains(&self.name_as(shown))?);

@@ -4,8 +4,6 @@
 //! each writes its own words under one label. Its reader keeps only one. So its revisions are listed under its ID, and
 //! also under the name that people and programs know it by.
 
-use std::time::Duration;
-
 use data_encoding::HEXLOWER;
 use swarmpost_base::{MessageId, PublicKey, WallTime, codec};
 
@@ -20,8 +18,6 @@ use crate::{MessageRef, Result, Row, Tx};
 
 /// Each version knows of those before it, but for the few that other devices wrote meanwhile.
 pub(super) const RIVALS_MAX: usize = 8;
-/// A version that is later than its saving by more than this has come from a fast clock.
-const CLOCK_ERROR_MAX: Duration = Duration::from_secs(60);
 
 pub(super) struct Subject {
     pub conversation: PublicKey,
@@ -61,12 +57,9 @@ impl Subject {
         self.places(tx).try_for_each(|place| lists::edit(tx, place, &change))
     }
 
-    /// The revisions that bear on a version which was `saved_at` some time, in rising order. Of many, it has the latest.
-    ///
-    /// A swarm forgets a label, and a device that never knew it may then use it anew. So what shares only the label
-    /// does not bear on anything that was saved after it.
-    pub fn all(&self, tx: &Tx, saved_at: Option<WallTime>) -> Result<Vec<Revision>> {
-        self.listed(tx, saved_at, |revision| self.counts(tx, revision, Reach::OnItsWay))
+    /// Its revisions in rising order, or the latest of many. Those that share only its name count `since` some time.
+    pub fn all(&self, tx: &Tx, since: Option<WallTime>) -> Result<Vec<Revision>> {
+        self.listed(tx, since, |revision| self.counts(tx, revision, Reach::OnItsWay))
     }
 
     /// Every revision, however many there are.
@@ -77,7 +70,7 @@ impl Subject {
     fn listed(
         &self,
         tx: &Tx,
-        saved_at: Option<WallTime>,
+        since: Option<WallTime>,
         is_enough: impl Fn(Revision) -> Result<bool>,
     ) -> Result<Vec<Revision>> {
         let list = |place| lists::read(tx, place, &is_enough);
@@ -86,7 +79,6 @@ impl Subject {
             all.extend(list(self.place_of_id(tx, printed))?);
             all.sort();
         }
-        let since = saved_at.filter(|_| self.label.is_some());
         let mut by_name = list(self.place_of_name(tx))?;
         by_name.retain(|it| all.binary_search(it).is_err());
         for revision in by_name {
@@ -137,21 +129,19 @@ impl Subject {
     pub fn standing(&self, tx: &Tx, all: &[Revision], least: Reach) -> Result<Option<Revision>> {
         let counted = |it: &Revision| self.counts(tx, *it, least).map(|counts| counts.then_some(*it));
         let mut counted = all.iter().rev().map(counted).filter_map(Result::transpose);
-        let Some(mut best) = counted.next().transpose()? else { return Ok(None) };
-        let date = if best.is_withdrawal { None } else { self.date_of(tx, best)? };
-        let Some(mut date) = date.filter(|date| best.claimed_time() > *date + CLOCK_ERROR_MAX) else {
-            return Ok(Some(best));
-        };
-        // It gives way to one that was both written and saved after its saving.
+        let Some(top) = counted.next().transpose()? else { return Ok(None) };
+        let date = if top.is_withdrawal { None } else { self.date_of(tx, top)? };
+        let Some(date) = date.filter(|date| top.claims_to_follow(*date)) else { return Ok(Some(top)) };
+        // It gives way to one that was written after its saving, by a clock that is not seen to be fast too.
         for rival in counted.take(RIVALS_MAX) {
             let rival = rival?;
-            if let Some(saved) = self.date_of(tx, rival)?
-                && saved.min(rival.claimed_time()) > date + CLOCK_ERROR_MAX
+            if rival.claims_to_follow(date)
+                && self.date_of(tx, rival)?.is_some_and(|own| !rival.claims_to_follow(own))
             {
-                (best, date) = (rival, saved);
+                return Ok(Some(rival));
             }
         }
-        Ok(Some(best))
+        Ok(Some(top))
     }
 
     /// One whose author is still being checked counts, since old words must not pass for current.
@@ -173,7 +163,7 @@ impl Subject {
     }
 
     /// When a swarm saved a revision, if that is known.
-    fn date_of(&self, tx: &Tx, revision: Revision) -> Result<Option<WallTime>> {
+    pub fn date_of(&self, tx: &Tx, revision: Revision) -> Result<Option<WallTime>> {
         if !revision.letter.is_own() {
             return Ok(revision.letter.saved_at);
         }

@@ -213,8 +213,18 @@ impl Tx<'_> {
         };
         let label = Some(labels::stand_in(label).unwrap_or_else(|| label.to_owned()));
         Ok(match self.meaning(conversation, id)?.map(|meaning| meaning.revises) {
-            // A swarm may have said that another device's message has it.
-            None => self.tied_id(conversation, id)?.map(|id| subject(id, label)),
+            // A swarm may have said that another device's message has it, or only revisions of that may have come.
+            None => match self.tied_id(conversation, id)? {
+                Some(tied) => Some(subject(tied, label)),
+                None => {
+                    let named = subject(id, label);
+                    let all = named.all(self, None)?;
+                    match named.rows(self, &all)?.pop().filter(|_| !all.is_empty()) {
+                        Some(row) => Some(self.own_subject(row)?),
+                        None => (!all.is_empty()).then_some(named),
+                    }
+                }
+            },
             Some(None) => Some(subject(id, label)),
             Some(Some((first, false))) => Some(subject(first, None)),
             // The ID is a deleted revision's. Programs know its message by a label, which only another version can give.
