@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** One function, `Tx::reach_of`, says how far a letter has come. A change shows only while it is on its way or saved. One that may have left still stops the old words from going again, even once it is deleted. `withdraw`, `correct` and `got-it` write a new letter unless one is in the outbox, and a reader keeps no line for one that changes nothing. A revision moves to another group only with its post.
 
-**Cost.** A repeated command stores a small letter, and answers with a new row.
+**Cost.** A repeated command stores a small letter. `withdraw` and `got-it` then answer with a new row.
 
 **What was guessed wrong.** Sending the old letter again does not pass a block, since the swarm stores no repeat.
 

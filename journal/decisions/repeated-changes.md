@@ -8,6 +8,8 @@ An author cannot see whether a change has arrived. It may have expired, or have 
 
 A repeat is a new letter with a new version, and each device judges it when it is saved or received. If it changes nothing there, it has no line and no program is handed it. It still gives its version to the letter that has the words, so that an earlier correction which arrives late cannot win.
 
+The old letter is queued again behind a repeated correction. So a reader who missed it gets it, and the command answers with the same row as ever.
+
 The author keeps its last repeat as a hidden letter, for its other devices and in case of a loss. That goes when any version is deleted.
 
 A feed on a device that has always been alone repeats under the old ID as before, since nothing else can have changed its words. It therefore costs its readers nothing.

@@ -79,6 +79,7 @@ pub(crate) enum Kind {
     Sweep,
     RevisionsPutBy,
     RevisionBlock,
+    FirstOfRevision,
 }
 
 impl<T: Serialize + DeserializeOwned> Table<T> {

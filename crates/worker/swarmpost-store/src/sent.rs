@@ -25,10 +25,10 @@ pub struct Meaning {
     /// The timer that a deleted message had.
     #[serde(deserialize_with = "or_default")]
     pub timer_seconds: Option<u32>,
-    /// Whether a correction or withdrawal was deleted before it was known to be saved.
+    /// Whether a labelled message, a correction or a withdrawal was deleted before it was known to be saved.
     #[serde(deserialize_with = "or_default")]
     pub is_unconfirmed: bool,
-    /// The ID of the message that such a one changed, and whether that has a label.
+    /// The ID of the message that a deleted correction or withdrawal changed, and whether that has a label.
     #[serde(deserialize_with = "or_default")]
     pub revises: Option<(MessageId, bool)>,
 }

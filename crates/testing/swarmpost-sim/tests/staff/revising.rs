@@ -162,6 +162,55 @@ fn other_words_under_a_forgotten_label_are_not_hidden_by_its_old_withdrawal() {
 }
 
 #[test]
+fn a_later_use_of_a_forgotten_label_leaves_the_earlier_message_alone() {
+    let mut pair = Pair::with_retention(6363, false, RETENTION);
+    pair.send(pair.laptop, road("north"));
+    pair.read();
+    pair.org.world.run(RETENTION * 2);
+    let new = pair.org.restore(pair.laptop);
+    for words in ["south", "east"] {
+        pair.send(new, road(words));
+        assert_eq!(pair.read(), ["north", words]);
+    }
+    pair.send(new, withdraw_road);
+    assert_eq!(pair.read(), ["north"]);
+}
+
+#[test]
+fn a_repeat_keeps_its_row_and_brings_its_receipts_after_an_expiry() {
+    let mut pair = Pair::with_retention(6364, false, RETENTION);
+    let alert = |tx: &Tx, to: &PublicKey| tx.post_or_correct(to, Packed::new(&urgent("leave"))?, "road");
+    let row = pair.send(pair.laptop, alert);
+    pair.org.world.run(RETENTION * 3 / 2);
+    assert_eq!([(); 2].map(|()| pair.send(pair.laptop, alert)), [row; 2]);
+    assert_eq!(pair.read(), ["leave"]);
+    let shown = pair.lines(pair.reader).into_iter().find(|it| !it.superseded).unwrap().row;
+    pair.send(pair.reader, |tx, _| tx.acknowledge(shown));
+    pair.org.try_sync(pair.laptop);
+    assert_eq!(
+        Vec::from_iter(pair.lines(pair.laptop).iter().map(|it| it.receipt)),
+        [Some(Receipt::Acknowledged)]
+    );
+}
+
+#[test]
+fn a_correction_outranks_a_repeat_that_was_queued_with_it() {
+    let mut pair = Pair::new(6086, false);
+    pair.send(pair.laptop, road("open"));
+    pair.send(pair.laptop, |tx, to| road("open")(tx, to).and_then(|_| road("closed")(tx, to)));
+    assert_eq!([pair.read(), pair.org.standing(pair.laptop, pair.hers)], [["closed"]; 2]);
+}
+
+#[test]
+fn a_clock_that_stays_slow_still_sees_mail_expire() {
+    let mut pair = Pair::with_retention(6366, false, RETENTION);
+    pair.org.world.set_device_clock(pair.laptop, WallTime(clock(&pair.org.world).0 - 3_600_000));
+    let row = pair.send(pair.laptop, |tx, to| tx.post(to, urgent("leave"), None));
+    pair.org.world.run(RETENTION * 7 / 6);
+    assert!(pair.on(pair.laptop, |tx, _| tx.line(tx.entry(row)?)).may_resend);
+}
+
+#[test]
 fn a_library_cannot_queue_a_withdrawn_report_again() {
     let mut pair = Pair::new(6069, false);
     let queue = |tx: &Tx, to: &PublicKey| {
@@ -430,15 +479,14 @@ fn lost_mail_has_a_new_retention() {
 }
 
 #[test]
-fn lost_words_are_given_up_openly_if_their_correction_is_cancelled() {
+fn lost_words_go_again_if_their_correction_is_cancelled() {
     let mut pair = Pair::new(6441, false);
     let swarms = pair.org.world.back_up_swarms();
-    let row = pair.send(pair.laptop, road("north"));
+    pair.send(pair.laptop, road("north"));
     pair.org.lose_all_since(|world| world.restore_swarms(&swarms));
     let (correction, map) = (pair.on(pair.laptop, road("south")), pair.org.world.network().map.clone());
     pair.on(pair.laptop, |tx, _| tx.custody(&map).follow_map().and_then(|()| tx.cancel_unsent(correction)));
-    pair.send(pair.laptop, |tx, _| tx.resend_lost(row));
-    pair.org.try_sync(pair.laptop);
+    [pair.laptop; 2].into_iter().for_each(|it| pair.org.try_sync(it));
     assert_eq!(pair.read(), ["north"]);
 }
 

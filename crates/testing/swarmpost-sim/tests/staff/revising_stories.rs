@@ -72,6 +72,7 @@ fn tell(seed: u64) {
         }
     }
     pair.settle();
+    pair.org.vouch();
     pair.settle();
     pair.on(pair.reader, |tx, _| tx.set_blocked(&author, false));
     pair.settle();
@@ -91,9 +92,13 @@ fn tell(seed: u64) {
             pair.settle();
         }
         for device in [pair.laptop, pair.phone, pair.reader] {
-            for Line { row, id, state, text, former_text, revises, withdrawn, .. } in pair.lines(device) {
+            for Line { row, id, state, text, former_text, revises, withdrawn, reason, .. } in
+                pair.lines(device)
+            {
                 let name = revises.map_or(id, |it| format!("of {}", it.id));
-                println!("{device:?} #{row} {name} {state:?} {text:?} {former_text:?} {withdrawn}");
+                println!(
+                    "{device:?} #{row} {name} {state:?} {text:?} {former_text:?} {withdrawn} {reason:?}"
+                );
             }
         }
         let shown = standing(&pair, pair.reader).remove(label).unwrap_or_default();

@@ -14,7 +14,10 @@ use crate::{Entry, Result, State, Tx};
 const RETENTION: Setting<u64> = Setting::new("retention seen");
 const RETENTION_DEFAULT: Duration = Duration::from_hours(14 * 24);
 /// The date that a swarm gave the last mail that came or went. It tells the time to a device whose clock is slow.
-const LATEST_DATE: Setting<WallTime> = Setting::new("latest date seen");
+/// With it is what that clock said then.
+const LATEST_DATE: Setting<(WallTime, WallTime)> = Setting::new("latest date and clock");
+/// A clock that seems to be behind by less is believed.
+const CLOCK_ERROR_MAX: Duration = Duration::from_secs(60);
 
 impl Tx<'_> {
     /// Whether a message to a person has waited in its swarm for as long as mail does.
@@ -23,7 +26,10 @@ impl Tx<'_> {
         let Some(saved_at) = entry.saved_at.filter(|_| is_waiting) else { return Ok(false) };
         // A fast clock cannot make a message older than the time since that clock saw it written.
         let by_clock = self.wall() - saved_at.max(entry.stored_at);
-        let age = by_clock.max(self.setting(LATEST_DATE)?.unwrap_or_default() - saved_at);
+        let (date, seen_at) = self.setting(LATEST_DATE)?.unwrap_or_default();
+        // A clock that is still behind that date has not been put right since, so it shows how much time has passed.
+        let now = if date - self.wall() > CLOCK_ERROR_MAX { date + (self.wall() - seen_at) } else { date };
+        let age = by_clock.max(now - saved_at);
         Ok(age > self.retention()? && self.outbox_state(entry.row)?.is_none())
     }
 
@@ -55,7 +61,8 @@ impl Tx<'_> {
 
     /// The last date counts, and not the highest, so that a swarm's wrong one does not last.
     fn note_date(&self, at: WallTime) -> Result<()> {
-        if self.setting(LATEST_DATE)? == Some(at) { Ok(()) } else { self.set_setting(LATEST_DATE, &at) }
+        let is_known = self.setting(LATEST_DATE)?.is_some_and(|(date, _)| date == at);
+        if is_known { Ok(()) } else { self.set_setting(LATEST_DATE, &(at, self.wall())) }
     }
 
     fn retention(&self) -> Result<Duration> {

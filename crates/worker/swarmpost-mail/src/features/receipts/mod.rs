@@ -55,6 +55,10 @@ impl Tx<'_> {
                 return Ok(earlier.row);
             }
         }
+        // Its sender may show it only as the letter that it repeats.
+        if let Some(earlier) = self.repeated_by(row)? {
+            self.post(&entry.conversation, Message { about: Some(earlier), ..receipt.clone() }, None)?;
+        }
         self.post(&entry.conversation, receipt, None)
     }
 

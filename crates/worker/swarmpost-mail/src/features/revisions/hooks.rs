@@ -11,7 +11,7 @@ use crate::letters::delivery::Reach;
 use crate::letters::hooks::{Feature, FeatureState};
 use crate::letters::take::{Letter, Via};
 use crate::table::{self, Place};
-use crate::{MessageRef, Result, Row, State, Tx};
+use crate::{MessageRef, Result, Row, Tx};
 
 /// A revision on its way to another store.
 #[derive(Serialize, Deserialize)]
@@ -85,8 +85,7 @@ impl Feature for Hooks {
     }
 
     fn mended(&self, tx: &Tx, conversation: &PublicKey, record: &Record) -> Result<()> {
-        let Version { subject, revision, .. } = Version::of(*conversation, record);
-        revision.map_or(Ok(()), |revision| subject.add(tx, revision))
+        Version::of(*conversation, record).list(tx, record)
     }
 
     fn carried(
@@ -116,16 +115,22 @@ impl Feature for Hooks {
         if let Some(seconds) = tx.timers().of(row, record.id)? {
             tx.remember_timer(row, conversation, record, seconds)?;
         }
-        let Version { subject, revision: Some(_), .. } = version else { return Ok(()) };
+        let Version { subject, revision, .. } = &version;
+        if revision.is_none() && subject.label.is_none() {
+            return Ok(());
+        }
         let is_unconfirmed = tx.reach_of(row)? < Reach::Saved;
+        let revises = revision.map(|_| (subject.first.id, subject.label.is_some()));
         tx.remember_meaning(row, conversation, record)?;
         tx.amend_meaning(conversation, record.id, |it| {
-            (it.is_unconfirmed, it.revises) =
-                (is_unconfirmed, Some((subject.first.id, subject.label.is_some())));
+            (it.is_unconfirmed, it.revises) = (is_unconfirmed, revises)
         })?;
-        if matches!(tx.entry(row)?.state, State::Cancelled | State::Queued | State::Refused(_)) {
-            subject.edit(tx, |all| all.retain(|it| it.letter.id != record.id))?;
-            subject.give_up_uncovered(tx)?;
+        if revision.is_some() && is_unconfirmed {
+            tx.cancel(row)?;
+            if tx.reach_of(row)? == Reach::Never {
+                version.unlist(tx)?;
+            }
+            tx.review_cancelled(row)?;
         }
         Ok(())
     }

@@ -2,7 +2,7 @@
 
 use swarmpost_base::PublicKey;
 use swarmpost_envelope::Packed;
-use swarmpost_store::{Loss, Phase, Record};
+use swarmpost_store::{Listed, Loss, Phase, Record};
 
 use super::lists::Revision;
 use super::subject::{RIVALS_MAX, Subject};
@@ -25,14 +25,19 @@ impl Subject {
         }
     }
 
-    /// Leaves to their author the lost words that did not go again, if the revision that stood for them never will.
-    pub(super) fn give_up_uncovered(&self, tx: &Tx) -> Result<()> {
+    /// Sends again the lost words that were left out for a revision which will now never go.
+    fn resend_uncovered(&self, tx: &Tx) -> Result<()> {
         for row in self.rows(tx, &self.all(tx, None)?)? {
-            if tx.db.stubs().is_lost(row)?
-                && let listed = tx.listed(row)?
-                && listed.phase == Phase::Done
-                && !tx.what_stands(&self.conversation, &listed.record)?.is_void()
-            {
+            if !tx.db.stubs().is_lost(row)? {
+                continue;
+            }
+            let Listed { phase, record, .. } = tx.listed(row)?;
+            if phase != Phase::Done || tx.what_stands(&self.conversation, &record)?.is_void() {
+                continue;
+            }
+            if tx.can_be_sent(row, &record)? && tx.prepare_revised(&self.conversation, &record)? {
+                tx.resend(row)?;
+            } else {
                 tx.db.deliveries().note_saved(row)?;
                 tx.db.messages().lose(row, Loss::GivenUp)?;
             }
@@ -66,8 +71,11 @@ impl Tx<'_> {
     /// Hears that the worker has cancelled a letter.
     pub(crate) fn review_cancelled(&self, row: Row) -> Result<()> {
         let listed = self.listed(row)?;
-        let Version { subject, revision, .. } = Version::of(listed.conversation, &listed.record);
-        revision.map_or(Ok(()), |_| subject.give_up_uncovered(self))
+        let version = Version::of(listed.conversation, &listed.record);
+        if version.repeats.is_some() && self.is_hidden(row)? {
+            version.unlist(self)?;
+        }
+        version.revision.map_or(Ok(()), |_| version.subject.resend_uncovered(self))
     }
 
     /// Hears of a revision that another of the worker's devices has saved.

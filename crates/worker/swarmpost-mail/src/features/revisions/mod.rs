@@ -14,7 +14,7 @@ mod writing;
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use swarmpost_base::{MailboxId, MessageId, PublicKey, WallTime, codec};
+use swarmpost_base::{MessageId, PublicKey, WallTime, codec};
 use swarmpost_envelope::{Kind, Message};
 use swarmpost_store::{Body, Listed, Loss, Record};
 
@@ -83,8 +83,6 @@ struct Version {
     /// The letter whose words it says again.
     repeats: Option<MessageId>,
     saved_at: Option<WallTime>,
-    /// For a revision, the mailbox that it came by.
-    mailbox: Option<MailboxId>,
 }
 
 impl Version {
@@ -103,7 +101,6 @@ impl Version {
                 revision: Some(Revision { is_withdrawal, version, letter: Witness::of(record) }),
                 repeats: codec::decode_prefix(rest).ok().map(|(id, _)| id),
                 saved_at: record.saved_at,
-                mailbox: Some(record.mailbox),
             };
         }
         let label = match &record.body {
@@ -120,28 +117,12 @@ impl Version {
         saved_at: Option<WallTime>,
     ) -> Self {
         let subject = Subject { conversation, first, label };
-        Self { subject, id: first.id, revision: None, repeats: None, saved_at, mailbox: None }
-    }
-
-    /// The revisions that bear on it, with its own.
-    ///
-    /// A swarm forgets a label, and a device that never knew it may then use it anew. So what shares only the label does
-    /// not bear on a later message, or on that one's revisions. A first version that was never saved is no such message.
-    fn revisions(&self, tx: &Tx) -> Result<Vec<Revision>> {
-        let Subject { conversation, first, label } = &self.subject;
-        let was_saved = match self.mailbox.filter(|_| label.is_some()) {
-            None => true,
-            Some(mailbox) => match tx.row_of(conversation, *first)? {
-                Some(row) => tx.reach_of(row)? == Reach::Saved,
-                None => tx.has_had(conversation, &mailbox, *first)?,
-            },
-        };
-        self.subject.all(tx, self.saved_at.filter(|_| was_saved && label.is_some()))
+        Self { subject, id: first.id, revision: None, repeats: None, saved_at }
     }
 
     /// The revision that stands in its place, among those that have come at `least` so far.
     fn successor(&self, tx: &Tx, least: Reach) -> Result<Option<Revision>> {
-        let all = self.revisions(tx)?;
+        let all = self.subject.all(tx, self.saved_at)?;
         let last = self.subject.standing(tx, &all, least)?.filter(|it| !it.letter.id.says_same(self.id));
         let (Some(last), Some(own)) = (last, self.revision) else { return Ok(last) };
         // A higher version that counts has lost by its date.
@@ -189,6 +170,13 @@ impl Tx<'_> {
         let first = MessageRef { author: self.identity().address(), id };
         let version = Version::first(*conversation, first, message.label.clone(), None);
         Ok(message.kind == Kind::Message && version.successor(self, Reach::Perhaps)?.is_some())
+    }
+
+    /// The letter whose words this one says again, if it is such a repeat.
+    pub(crate) fn repeated_by(&self, row: Row) -> Result<Option<MessageRef>> {
+        let Listed { conversation, record, .. } = self.listed(row)?;
+        let Version { subject, repeats, .. } = Version::of(conversation, &record);
+        Ok(repeats.map(|id| MessageRef { id, ..subject.first }))
     }
 
     /// These letters, less each revision whose message is not among them.

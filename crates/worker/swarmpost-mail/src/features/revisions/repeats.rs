@@ -5,6 +5,7 @@ use swarmpost_store::{Body, Record};
 
 use super::Version;
 use super::lists::Revision;
+use super::subject::Subject;
 use crate::features::witness::Witness;
 use crate::letters::delivery::Reach;
 use crate::letters::take::short_hash;
@@ -33,19 +34,11 @@ impl Version {
         if !is_certain(own)? || subject.reach(tx, self.id)? < Reach::Saved {
             return Ok(None);
         }
-        let mut others = self.revisions(tx)?;
-        others.retain(|it| it.letter.id != self.id && !it.is_bare() && (!own.is_withdrawal || *it < own));
+        let mut others = subject.all(tx, self.saved_at)?;
+        others.retain(|it| !self.is_listed_as(*it) && !it.is_bare() && (!own.is_withdrawal || *it < own));
         let shown = match subject.standing(tx, &others, Reach::Saved)? {
             Some(last) if !is_certain(last)? => return Ok(None),
-            Some(last) if last.is_withdrawal => {
-                // Its label may have been used anew since.
-                let mut is_later = false;
-                for row in subject.copies(tx)? {
-                    let copy = tx.intact(row)?.filter(|it| !it.id.says_same(subject.first.id));
-                    is_later |= copy.and_then(|it| it.saved_at) > subject.date_of(tx, last)?;
-                }
-                return Ok((!is_later).then_some(Needless::Overtaken));
-            }
+            Some(last) if last.is_withdrawal => return Ok(Some(Needless::Overtaken)),
             _ if own.is_withdrawal => return Ok(None),
             Some(last) if last.version > own.version && self.successor(tx, Reach::Saved)?.is_some() => {
                 return Ok(Some(Needless::Overtaken));
@@ -87,11 +80,15 @@ impl Version {
         let Some(why) = self.why_needless(tx, record)? else {
             if self.repeats.is_some() {
                 tx.db.seen().add(&self.name_as(self.id), None)?;
+                self.unlist(tx)?;
             }
-            return self.subject.add(tx, own).map(|()| false);
+            return self.list(tx, record).map(|()| false);
         };
+        if let Needless::SameAs(id) = why {
+            self.subject.claim(tx, id, record.mailbox)?;
+        }
         self.subject.edit(tx, |all| {
-            all.retain(|it| it.letter.id != self.id);
+            all.retain(|it| !self.is_listed_as(*it));
             let Needless::SameAs(id) = why else { return };
             Revision { letter: Witness { id, saved_at: record.saved_at.or(own.letter.saved_at) }, ..own }
                 .insert_into(all);
@@ -104,14 +101,62 @@ impl Version {
         Ok(true)
     }
 
-    /// Hears that a letter of this device's has been saved. A needless one loses its line. The last such is kept, for
-    /// the worker's other devices and in case it is lost.
+    pub(super) fn list(&self, tx: &Tx, record: &Record) -> Result<()> {
+        let Some(own) = self.revision else { return Ok(()) };
+        self.subject.claim(tx, self.id, record.mailbox)?;
+        self.subject.add(tx, own)
+    }
+
+    pub(super) fn unlist(&self, tx: &Tx) -> Result<()> {
+        self.subject.edit(tx, |all| all.retain(|it| !self.is_listed_as(*it)))
+    }
+
+    /// A repeat that has yet to be saved is listed under the ID of the letter that it repeats.
+    fn is_listed_as(&self, listed: Revision) -> bool {
+        listed.letter.id == self.id
+            || self.repeats.is_some()
+                && listed.letter.is_own()
+                && self.revision.is_some_and(|it| it.version == listed.version)
+    }
+
+    /// Takes the line from a repeat that has just been queued. The letter that it repeats stands for it.
+    pub(super) fn hide_repeat(&self, tx: &Tx, row: Row) -> Result<()> {
+        let Some((own, id)) = self.revision.zip(self.repeats) else { return Ok(()) };
+        self.unlist(tx)?;
+        self.subject.add(tx, Revision { letter: Witness { id, saved_at: None }, ..own })?;
+        self.set_hidden(tx, row, true)
+    }
+
+    /// Hears that a letter of this device's has been saved. It has a line unless it is needless. The last such is kept,
+    /// for the worker's other devices and in case it is lost.
     pub(super) fn hide_if_needless(&self, tx: &Tx, row: Row, record: &Record) -> Result<()> {
-        if self.note(tx, record)? && !tx.is_hidden(row)? {
+        if self.revision.is_none() {
+            return Ok(());
+        }
+        let is_needless = self.note(tx, record)?;
+        self.set_hidden(tx, row, false)?;
+        if is_needless {
             tx.delete_hidden_revisions(self)?;
-            tx.db.relations().add(row, &self.subject.conversation, true, record.purpose.about)?;
+            self.set_hidden(tx, row, true)?;
         }
         Ok(())
+    }
+
+    fn set_hidden(&self, tx: &Tx, row: Row, is_hidden: bool) -> Result<()> {
+        let Subject { conversation, first, .. } = &self.subject;
+        Ok(tx.db.relations().add(row, conversation, is_hidden, Some((first.author.0, first.id)))?)
+    }
+}
+
+impl Subject {
+    /// The rows of its revisions that have no line.
+    pub(super) fn hidden_rows(&self, tx: &Tx) -> Result<Vec<Row>> {
+        let mut rows = Vec::new();
+        for row in tx.db.relations().hidden_about(&self.conversation, (self.first.author.0, self.first.id))? {
+            let revision = tx.intact(row)?.and_then(|it| Version::of(self.conversation, &it).revision);
+            rows.extend(revision.map(|_| row));
+        }
+        Ok(rows)
     }
 }
 
@@ -121,16 +166,11 @@ impl Tx<'_> {
         Ok(Version::of(*conversation, record).why_needless(self, record)?.is_some())
     }
 
-    pub(super) fn delete_hidden_revisions(&self, Version { subject, .. }: &Version) -> Result<()> {
-        for row in self
-            .db
-            .relations()
-            .hidden_about(&subject.conversation, (subject.first.author.0, subject.first.id))?
-        {
-            if self.intact(row)?.is_some_and(|it| Version::of(subject.conversation, &it).revision.is_some()) {
-                self.delete_unless_unsent(row)?;
-            }
-        }
-        Ok(())
+    pub(super) fn delete_hidden_revisions(&self, version: &Version) -> Result<()> {
+        version
+            .subject
+            .hidden_rows(self)?
+            .into_iter()
+            .try_for_each(|row| self.delete_unless_unsent(row).map(drop))
     }
 }

@@ -5,7 +5,7 @@
 //! also under the name that people and programs know it by.
 
 use data_encoding::HEXLOWER;
-use swarmpost_base::{MessageId, PublicKey, WallTime, codec};
+use swarmpost_base::{MailboxId, MessageId, PublicKey, WallTime, codec};
 
 use super::Version;
 use super::lists::{self, Revision};
@@ -13,9 +13,11 @@ use crate::features::witness::Witness;
 use crate::letters::delivery::Reach;
 use crate::letters::repeats::spelt_id;
 use crate::social::Doubt;
-use crate::table::Place;
+use crate::table::{Kind, Place, Table};
 use crate::{MessageRef, Result, Row, Tx};
 
+/// For each letter that is listed under a label: the ID of its first version, and the mailbox that it came by.
+const FIRST_OF: Table<(MessageId, MailboxId)> = Table::new(Kind::FirstOfRevision);
 /// Each version knows of those before it, but for the few that other devices wrote meanwhile.
 pub(super) const RIVALS_MAX: usize = 8;
 
@@ -57,7 +59,7 @@ impl Subject {
         self.places(tx).try_for_each(|place| lists::edit(tx, place, &change))
     }
 
-    /// Its revisions in rising order, or the latest of many. Those that share only its name count `since` some time.
+    /// Its revisions in rising order, or the latest of many. See [`Subject::shares`] for `since`.
     pub fn all(&self, tx: &Tx, since: Option<WallTime>) -> Result<Vec<Revision>> {
         self.listed(tx, since, |revision| self.counts(tx, revision, Reach::OnItsWay))
     }
@@ -82,13 +84,43 @@ impl Subject {
         let mut by_name = list(self.place_of_name(tx))?;
         by_name.retain(|it| all.binary_search(it).is_err());
         for revision in by_name {
-            if since.is_none() || self.date_of(tx, revision)?.is_none_or(|date| Some(date) >= since) {
+            if self.shares(tx, revision, since)? {
                 all.push(revision);
             }
         }
         all.sort();
         all.dedup();
         Ok(all)
+    }
+
+    /// Whether a revision that has only its name bears on one of its versions, which was saved at the time `since`.
+    ///
+    /// A swarm forgets a label, and a device that never knew it may then use it for another message. So two first versions
+    /// that were both saved share nothing. One that is not known to be saved may be of an earlier use.
+    fn shares(&self, tx: &Tx, revision: Revision, since: Option<WallTime>) -> Result<bool> {
+        let other = FIRST_OF.get(tx, &codec::encode(&(self.first.author, revision.letter.id)))?;
+        let mailbox = other.map_or(tx.identity().mailbox(), |(_, mailbox)| mailbox);
+        let was_saved = |id| {
+            let first = MessageRef { id, ..self.first };
+            Ok::<_, crate::Error>(
+                (tx.row_of(&self.conversation, first)?.is_some()
+                    || tx.has_had(&self.conversation, &mailbox, first)?)
+                    && self.reach(tx, id)? == Reach::Saved,
+            )
+        };
+        Ok(if self.label.is_none() || !was_saved(self.first.id)? {
+            true
+        } else if other.map(|(id, _)| was_saved(id)).transpose()? == Some(true) {
+            false
+        } else {
+            since.is_none() || self.date_of(tx, revision)?.is_none_or(|date| Some(date) >= since)
+        })
+    }
+
+    /// Notes that the letter with this ID is one of its versions.
+    pub fn claim(&self, tx: &Tx, id: MessageId, mailbox: MailboxId) -> Result<()> {
+        let key = self.label.as_ref().map(|_| codec::encode(&(self.first.author, id)));
+        key.map_or(Ok(()), |key| FIRST_OF.put(tx, &key, &(self.first.id, mailbox)))
     }
 
     /// The row of one of its versions.

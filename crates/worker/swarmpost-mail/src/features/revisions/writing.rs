@@ -118,11 +118,17 @@ impl Subject {
         };
         let is_unsent =
             self.waiting(tx, id)?.is_some() || all.is_empty() && self.reach(tx, id)? < Reach::Saved;
-        if !fits || is_unsent || !insists && device == tx.device()? && !tx.has_other_devices()? {
-            self.post(tx, given, Message { urgent: *urgent, ..same }, Some(id))
-        } else {
-            self.revise(tx, Kind::Correction, given, Some(id))
+        if fits && !is_unsent && (insists || device != tx.device()? || tx.has_other_devices()?) {
+            let repeat = self.revise(tx, Kind::Correction, given, Some(id))?;
+            if tx.row_of(&self.conversation, MessageRef { id, ..self.first })?.is_none()
+                || self.reach(tx, id)? < Reach::Saved
+            {
+                return Ok(repeat);
+            }
+            // The old letter follows, in case it has expired. So it keeps its row, and is saved only once both are.
+            Version::of(self.conversation, &tx.listed(repeat)?.record).hide_repeat(tx, repeat)?;
         }
+        self.post(tx, given, Message { urgent: *urgent, ..same }, Some(id))
     }
 
     /// A version's row, if it is in the outbox.
@@ -139,7 +145,7 @@ impl Subject {
             return Ok(row);
         }
         let mut may_have_left = false;
-        for row in self.rows(tx, &all)? {
+        for row in [self.rows(tx, &all)?, self.hidden_rows(tx)?].concat() {
             tx.call_back(row)?;
             may_have_left |= tx.reach_of(row)? > Reach::Never;
         }

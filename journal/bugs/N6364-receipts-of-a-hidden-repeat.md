@@ -1,0 +1,13 @@
+# N6364: receipts for a repeat never showed
+
+Status: fixed, and never released
+
+**Found by** the tester of fixes (a model).
+
+**How it showed.** An alert expired, and its feed repeated it. The reader's "Got it" named the repeat, which its sender had hidden. The row that a repeat printed was also gone after the next.
+
+**Cause.** The fix of [N6063](N6063-earlier-words-from-a-device-that-is-behind.md) sent only the repeat.
+
+**Fix.** The old letter is queued again behind the repeat, and the command answers with its row. "Got it" for a repeat also names the letter that it repeats.
+
+**Test.** `revising::a_repeat_keeps_its_row_…`.
