@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use rand::RngExt;
+use rand::{RngExt, SeedableRng};
 use swarmpost_client::Packed;
 use swarmpost_client::social::LineState;
 use swarmpost_client::social::testing::{backup_of, take_backup};
@@ -41,9 +41,10 @@ fn tell(seed: u64) {
     let mut pair = Pair::new(seed, is_post);
     let (swarms, mut told) = (pair.org.world.back_up_swarms(), format!("seed {seed}"));
     let (mut backup, mut has_lost) = (pair.on(pair.phone, |tx, _| backup_of(tx)), false);
+    let mut choices = swarmpost_base::Random::seed_from_u64(shifted(seed));
     let author = pair.org.world.address(pair.laptop);
     for _ in 0..STEPS {
-        let [kind, who, label, words] = [20, 2, 3, 3].map(|end| pair.org.world.random().random_range(0..end));
+        let [kind, who, label, words] = [20, 2, 3, 3].map(|end| choices.random_range(0..end));
         let device = [pair.laptop, pair.phone][who];
         told += &format!("; {kind} on {who}, {label} {words}");
         pair.org.world.run(Duration::from_secs(2));
@@ -79,7 +80,7 @@ fn tell(seed: u64) {
 
     // Whatever has happened, the last command decides. A device may refuse words only for a withdrawn message.
     for label in LABELS {
-        let [who, words] = [2, 4].map(|end| pair.org.world.random().random_range(0..end));
+        let [who, words] = [2, 4].map(|end| choices.random_range(0..end));
         let (device, mut last) = ([pair.laptop, pair.phone][who], WORDS.get(words).copied());
         told += &format!("; at last {label} {last:?} on {who}");
         for _ in 0..2 {

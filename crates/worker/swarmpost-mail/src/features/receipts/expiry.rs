@@ -65,7 +65,7 @@ impl Tx<'_> {
         if is_known { Ok(()) } else { self.set_setting(LATEST_DATE, &(at, self.wall())) }
     }
 
-    fn retention(&self) -> Result<Duration> {
+    pub(crate) fn retention(&self) -> Result<Duration> {
         Ok(self.setting(RETENTION)?.map_or(RETENTION_DEFAULT, Duration::from_secs))
     }
 }

@@ -96,7 +96,7 @@ impl Subject {
     /// Whether a revision that has only its name bears on one of its versions, which was saved at the time `since`.
     ///
     /// A swarm forgets a label, and a device that never knew it may then use it for another message. So two first versions
-    /// that were both saved share nothing. One that is not known to be saved may be of an earlier use.
+    /// that were saved far apart share nothing. One that is not known to be saved may be of an earlier use.
     fn shares(&self, tx: &Tx, revision: Revision, since: Option<WallTime>) -> Result<bool> {
         let other = FIRST_OF.get(tx, &codec::encode(&(self.first.author, revision.letter.id)))?;
         let mailbox = other.map_or(tx.identity().mailbox(), |(_, mailbox)| mailbox);
@@ -110,11 +110,25 @@ impl Subject {
         };
         Ok(if self.label.is_none() || !was_saved(self.first.id)? {
             true
-        } else if other.map(|(id, _)| was_saved(id)).transpose()? == Some(true) {
-            false
+        } else if let Some((id, _)) = other
+            && was_saved(id)?
+        {
+            self.is_of_same_days(tx, id)?
         } else {
             since.is_none() || self.date_of(tx, revision)?.is_none_or(|date| Some(date) >= since)
         })
+    }
+
+    /// Whether another first version is too close to this one for its label to have been forgotten. A loss then took it.
+    fn is_of_same_days(&self, tx: &Tx, other: MessageId) -> Result<bool> {
+        let date = |id| {
+            let row = tx.row_of(&self.conversation, MessageRef { id, ..self.first })?;
+            let record = row.map_or(Ok(None), |row| tx.intact(row))?;
+            Ok::<_, crate::Error>(record.map(|it| it.saved_at.unwrap_or(it.written_at)))
+        };
+        let Some((one, other)) = date(self.first.id)?.zip(date(other)?) else { return Ok(false) };
+        // Dates and the retention are rounded.
+        Ok((one - other).max(other - one) < tx.retention()? / 2)
     }
 
     /// Notes that the letter with this ID is one of its versions.
