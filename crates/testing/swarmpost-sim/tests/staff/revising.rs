@@ -521,7 +521,7 @@ fn a_former_member_is_offered_no_change() {
     let mut pair = Pair::new(6302, true);
     pair.send(pair.laptop, road("north"));
     assert!(pair.lines(pair.laptop)[0].may_revise);
-    pair.send(pair.laptop, |tx, team| swarmpost_client::social::testing::leave_regardless(tx, team));
+    pair.send(pair.laptop, swarmpost_client::social::testing::leave_regardless);
     assert!(!pair.lines(pair.laptop)[0].may_revise);
 }
 
