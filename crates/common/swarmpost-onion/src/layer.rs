@@ -1,9 +1,10 @@
 //! The keys of one hop's layer, and the ciphers made from them.
 
 use rand::{CryptoRng, RngExt};
+use serde::{Deserialize, Serialize};
 use swarmpost_base::crypto::{self, Nonce};
 use swarmpost_base::hpke::ENCAPSULATED_BYTES;
-use zeroize::Zeroizing;
+use zeroize::{Zeroize, Zeroizing};
 
 pub const MIDDLE_INFO: &[u8] = b"swarmpost onion 1 middle";
 pub const MEMBER_INFO: &[u8] = b"swarmpost onion 1 member";
@@ -80,11 +81,25 @@ pub struct Layer {
 }
 
 impl Layer {
-    fn reply_cipher(&self, salt: &[u8]) -> Cipher {
-        Cipher::derive(
-            "swarmpost onion 1 reply",
-            &Zeroizing::new([&self.seed[..], &self.name, salt].concat()),
-        )
+    pub fn reply_key(&self) -> ReplyKey {
+        let material = Zeroizing::new([&self.seed[..], &self.name].concat());
+        ReplyKey(blake3::derive_key("swarmpost onion 1 route", &material))
+    }
+}
+
+/// Opens one hop's replies on one route, and says nothing of the other routes'.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ReplyKey([u8; 32]);
+
+impl ReplyKey {
+    fn cipher(&self, salt: &[u8]) -> Cipher {
+        Cipher::derive("swarmpost onion 1 reply", &Zeroizing::new([&self.0[..], salt].concat()))
+    }
+}
+
+impl Drop for ReplyKey {
+    fn drop(&mut self) {
+        self.0.zeroize();
     }
 }
 
@@ -105,7 +120,7 @@ pub struct LayerSealer {
 impl LayerSealer {
     pub fn new(layer: &Layer, random: &mut impl CryptoRng) -> Self {
         let salt: [u8; SALT_BYTES] = random.random();
-        Self { cipher: layer.reply_cipher(&salt), salt: Some(salt), may_branch: true }
+        Self { cipher: layer.reply_key().cipher(&salt), salt: Some(salt), may_branch: true }
     }
 
     /// That of the stream's branch. There is only one, or its nonces would repeat.
@@ -137,13 +152,13 @@ impl LayerSealer {
 
 /// The worker's end of one hop's reply stream.
 pub struct LayerOpener {
-    layer: Layer,
+    key: ReplyKey,
     cipher: Option<Cipher>,
 }
 
 impl LayerOpener {
-    pub fn new(layer: Layer) -> Self {
-        Self { layer, cipher: None }
+    pub fn new(key: ReplyKey) -> Self {
+        Self { key, cipher: None }
     }
 
     /// The cipher of the stream's branch, once the salt has come.
@@ -161,7 +176,7 @@ impl LayerOpener {
             Some(cipher) => cipher.open(frame),
             None => {
                 let (salt, sealed) = frame.split_at_mut_checked(SALT_BYTES)?;
-                self.cipher.insert(self.layer.reply_cipher(salt)).open(sealed)
+                self.cipher.insert(self.key.cipher(salt)).open(sealed)
             }
         }
     }

@@ -10,10 +10,10 @@ use swarmpost_map::{Map, OnionKey};
 use swarmpost_wire::courier::CARRIED_ROUTES_MAX;
 use swarmpost_wire::link::{Onion, Priority, Route};
 use swarmpost_wire::mail::{Reply, Request};
-use zeroize::{Zeroize, Zeroizing};
+use zeroize::Zeroizing;
 
 use crate::layer::{
-    Cipher, HeaderName, Layer, LayerOpener, MEMBER_INFO, MIDDLE_INFO, OWNER_PURPOSE, Seed, TAG_BYTES,
+    Cipher, Layer, LayerOpener, MEMBER_INFO, MIDDLE_INFO, OWNER_PURPOSE, ReplyKey, Seed, TAG_BYTES,
     header_name,
 };
 use crate::member::{LAST_FLAG, OwnerProof, REPLY_BYTES_MAX, signed_bytes};
@@ -117,7 +117,7 @@ pub fn seal_ahead(
             path.middle.seal(MIDDLE_INFO, middle_seed, &[&path.member.node.0.to_le_bytes(), &inner])?;
         routes.push(Route { middle: path.middle.node, header: header.into() });
         names.push(member.name);
-        layers.push([middle.name, member.name]);
+        layers.push(Some((middle.reply_key(), member.reply_key())));
     }
 
     let proof = owner.map(|key| OwnerProof {
@@ -139,36 +139,34 @@ pub fn seal_ahead(
     Cipher::for_payload(middle_seed).seal(&mut payload, 0);
 
     let onion = Onion { priority: Priority::Part, twice: false, routes, payload: payload.into() };
-    Ok((onion, ReplyKeys { seeds: *seeds, names: layers }))
+    Ok((onion, ReplyKeys(layers)))
 }
 
-/// All that opens one onion's replies, in a form that can be stored.
+/// All that opens one onion's replies, in a form that can be stored: the middle's key and the member's, for each route.
 #[derive(Serialize, Deserialize)]
-pub struct ReplyKeys {
-    /// The middle's and the member's, as are each route's names.
-    seeds: [Seed; 2],
-    names: Vec<[HeaderName; 2]>,
-}
+pub struct ReplyKeys(Vec<Option<(ReplyKey, ReplyKey)>>);
 
 impl ReplyKeys {
     /// A reader that has yet to see a frame.
     pub fn reader(&self) -> ReplyReader {
-        let layer =
-            |hop: usize, names: &[HeaderName; 2]| Layer { seed: self.seeds[hop].into(), name: names[hop] };
-        ReplyReader::new(self.names.iter().map(|names| Some((layer(0, names), layer(1, names)))).collect())
+        ReplyReader::new(self.0.clone())
     }
-}
 
-impl Drop for ReplyKeys {
-    fn drop(&mut self) {
-        self.seeds.zeroize();
+    /// Forgets what opens the replies that came by one route.
+    pub fn forget(&mut self, route: u8) {
+        self.0.get_mut(usize::from(route)).map(Option::take);
+    }
+
+    /// Whether it has forgotten those.
+    pub fn has_forgotten(&self, route: u8) -> bool {
+        matches!(self.0.get(usize::from(route)), Some(None))
     }
 }
 
 /// Turns one onion's sealed frames back into replies. The default has no route, and opens none.
 #[derive(Default)]
 pub struct ReplyReader {
-    layers: Vec<Option<(Layer, Layer)>>,
+    layers: Vec<Option<(ReplyKey, ReplyKey)>>,
     // Boxed: ciphers are large, and most readers are still waiting for a first frame.
     chosen: Option<Box<(LayerOpener, LayerOpener)>>,
     pending: Pending,
@@ -192,7 +190,7 @@ pub enum ReadError {
 }
 
 impl ReplyReader {
-    fn new(layers: Vec<Option<(Layer, Layer)>>) -> Self {
+    fn new(layers: Vec<Option<(ReplyKey, ReplyKey)>>) -> Self {
         Self { layers, ..Self::default() }
     }
 

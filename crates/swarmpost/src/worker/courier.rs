@@ -216,6 +216,8 @@ fn and_answers(answers: u64) -> String {
 struct Carried {
     path: PathBuf,
     file: File,
+    /// How many of its bytes an earlier run has written.
+    kept: u64,
 }
 
 async fn carry(session: &Session, paths: &[PathBuf], out: &Path, patience: Patience) -> anyhow::Result<()> {
@@ -257,21 +259,25 @@ async fn carry(session: &Session, paths: &[PathBuf], out: &Path, patience: Patie
         client.call(ask::CourierStop {}).ok();
     }
     client.close().await;
-    for Carried { path, file } in &files {
+    for Carried { path, file, .. } in &files {
         file.sync_all().with_context(|| format!("cannot write {}", path.display()))?;
     }
     swarmpost_system::sync(out)?;
     let unanswered = ended?.ok_or_else(link::interrupted)?;
 
-    for (Carried { path, file }, &unanswered) in files.iter().zip(&unanswered) {
+    for (Carried { path, file, kept }, &unanswered) in files.iter().zip(&unanswered) {
         let (name, bytes) = (path.display(), file.metadata()?.len());
         let lack = if unanswered > 0 {
             format!(", and lacks the answer to {}", count(unanswered.into(), "request"))
         } else {
             String::new()
         };
-        let fields = json!({ "file": path.to_string_lossy(), "bytes": bytes, "unanswered": unanswered });
-        output.result("carried", &fields, format!("{name} is {}{lack}.", DecimalBytes(bytes)))?;
+        let (mut text, is_repeat) = (format!("{name} is {}{lack}.", DecimalBytes(bytes)), bytes == *kept);
+        if is_repeat && unanswered == 0 {
+            text += " It had been carried already, so nothing was asked. To bring the mail that has come since, give --out another folder, and take both files back.";
+        }
+        let fields = json!({ "file": path.to_string_lossy(), "bytes": bytes, "unanswered": unanswered, "is_repeat": is_repeat });
+        output.result("carried", &fields, text)?;
     }
     if unanswered.iter().any(|count| *count > 0) {
         let why = "some requests were not answered: a swarm may be down, or a file too old. If you can wait, run this again later: that works twice. Take all the files back even so, since each has a new map";
@@ -296,15 +302,25 @@ fn load(client: &Handle, trip: u32, packed: &Path, out: &Path) -> anyhow::Result
         .call(ask::CourierLoad { trip, file, carried: carried.into() })
         .map_err(|error| about(packed, error))?;
     if kept == 0 && has_mail {
-        // It is an earlier trip's. If that was never opened, its mail may since have expired in the swarm.
-        let earlier = out.join(EARLIER);
-        let to = earlier.join(path.file_name().unwrap_or_default());
-        fs::create_dir_all(&earlier).and_then(|()| fs::rename(&path, to)).with_context(failure)?;
+        set_aside(&path, &out.join(EARLIER)).with_context(failure)?;
     }
     let mut file =
         File::options().write(true).create(true).truncate(false).open(&path).with_context(failure)?;
     file.set_len(kept).and_then(|()| file.seek(SeekFrom::End(0))).with_context(failure)?;
-    Ok(Carried { path, file })
+    Ok(Carried { path, file, kept })
+}
+
+/// Moves an earlier trip's file into a `folder`, where any still earlier one gets a number. If one of them was never
+/// opened, its mail may since have expired in the swarm.
+fn set_aside(path: &Path, folder: &Path) -> io::Result<()> {
+    fs::create_dir_all(folder)?;
+    let to = folder.join(path.file_name().unwrap_or_default());
+    if to.exists() {
+        let free =
+            (1_u64..).map(|number| to.with_added_extension(number.to_string())).find(|it| !it.exists());
+        fs::rename(&to, free.expect("the numbers do not end"))?;
+    }
+    fs::rename(path, to)
 }
 
 /// Writes what comes, until the trip is done. Returns how many of each file's requests were given up.
@@ -347,7 +363,7 @@ async fn follow(
 
 fn write(files: &mut [Carried], carrying: &Carrying) -> anyhow::Result<()> {
     carrying.pieces.iter().try_for_each(|piece| {
-        let Carried { path, file } = &mut files[piece.file as usize];
+        let Carried { path, file, .. } = &mut files[piece.file as usize];
         file.write_all(&piece.bytes).with_context(|| format!("cannot write {}", path.display()))
     })
 }

@@ -78,7 +78,12 @@ fn carrying_goes_on_after_a_cut_and_bad_files_cost_only_themselves() {
     assert_eq!(amina.json(&["courier", "open", &carried])[0]["unanswered"], 0);
     assert!(amina.ok(&["courier", "open", &carried]).contains("opened already"));
 
-    amina.ok(&["courier", "pack", &packed, "--size", "2"]);
-    driver.ok(&["courier", "carry", &packed, "--out", &back, "--timeout", "5m"]);
-    assert!(fs::read(world.path("back/earlier/a")).unwrap() == again);
+    let carry = || driver.ok(&["courier", "carry", &packed, "--out", &back, "--timeout", "5m"]);
+    assert!(carry().contains("carried already"));
+
+    for earlier in ["back/earlier/a", "back/earlier/a.1"] {
+        amina.ok(&["courier", "pack", &packed, "--size", "2"]);
+        assert!(!carry().contains("carried already"));
+        assert!(fs::read(world.path(earlier)).unwrap() == again);
+    }
 }

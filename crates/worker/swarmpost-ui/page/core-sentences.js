@@ -262,6 +262,7 @@ const ALL = [
   "its swarm has had a loss, and an admin has since been put out who may have known of a removal. Posts wait until you have checked its members and admins…",
   "somebody who has left or been revoked, or a device that was signed out, could still read new posts. Posts wait until any of its admins has connected and shut them out…",
   "a member has signed a device out, which can read new posts until their own swarm answers. Posts wait for that…",
+  "this device must first change the group, and no courier carries that. Posts wait for a link",
   "the network has not yet said whether one of its members has been revoked or has left. Posts wait for that, even urgent ones…",
   "the network has had a loss, and may have forgotten that one of its members has been revoked. Posts wait until the organisation's registrar has connected…",
   "its admins have all been revoked, and could still read new posts, since only an admin can put anybody out. Make a new group of the others…",

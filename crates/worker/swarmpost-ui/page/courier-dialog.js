@@ -60,6 +60,8 @@ export function show(state) {
   delay.textContent = [
     courier && completeness(courier),
     since && t("What you have written since {time} is not all saved.", { time: time(since) }),
+    courier?.needs_link &&
+      t("Some of your posts can go only by a link, since this device must first change their group."),
   ]
     .filter(Boolean)
     .join(" ");

@@ -8,6 +8,7 @@ import { t } from "./language.js";
  * @typedef {object} Delay How far behind a device is that has had no link since it last used a courier.
  * @property {number | null} complete_to
  * @property {number | null} unconfirmed_since
+ * @property {number} needs_link How many posts no file will take.
  */
 
 const offer = find("button", "offer-courier");

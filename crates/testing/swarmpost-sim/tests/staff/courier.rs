@@ -2,6 +2,7 @@
 
 mod changes;
 mod costs;
+mod late;
 mod leaving;
 mod members;
 mod posts;

@@ -65,7 +65,10 @@ impl Engine {
     pub fn open_carried(&mut self, now: Now, bytes: &[u8]) -> Result<Opened> {
         let file = CarriedFile::read(bytes)?;
         let keys = self.store.read(now.wall, |tx| tx.courier().keys(&file.name))?;
-        let (mut answers, mut is_damaged) = (Vec::new(), file.intact_bytes < bytes.len());
+        let mut keys =
+            Vec::from_iter(keys.iter().map(|keys| codec::decode::<ReplyKeys>(keys.as_ref()?).ok()));
+        let (mut answers, mut routes, mut is_damaged) =
+            (Vec::new(), Vec::new(), file.intact_bytes < bytes.len());
         let (version, mut has_map, mut has_taken) = (self.map().version(), false, false);
         for piece in &file.pieces {
             match piece {
@@ -74,12 +77,13 @@ impl Engine {
                     is_damaged |= !has_map;
                 }
                 &Piece::Answer { onion, route, ref frames } => match keys.get(onion as usize) {
-                    Some(Some(keys)) => {
+                    Some(Some(keys)) if !keys.has_forgotten(route) => {
                         let (answer, is_sound) = read(onion as usize, keys, route, frames);
+                        routes.push((onion as usize, route));
                         answers.push(answer);
                         is_damaged |= !is_sound;
                     }
-                    Some(None) => has_taken = true,
+                    Some(_) => has_taken = true,
                     None => is_damaged = true,
                 },
                 Piece::Spent { .. } => {}
@@ -88,6 +92,14 @@ impl Engine {
         }
         answers.sort_by_key(|answer| (answer.onion, std::cmp::Reverse(answer.replies.len())));
         answers.dedup_by_key(|answer| answer.onion);
+        for answer in &mut answers {
+            let Some(keys) = &mut keys[answer.onion] else { continue };
+            routes
+                .iter()
+                .filter(|(onion, _)| *onion == answer.onion)
+                .for_each(|(_, route)| keys.forget(*route));
+            answer.other_keys = codec::encode(keys);
+        }
         self.follow_map(now)?;
         let (map, is_map_new) = (self.map().map().cloned(), self.map().version() > version);
         let take = |tx: &Tx| tx.courier().take(map.as_deref(), &file.name, &answers, has_map, open_collected);
@@ -172,10 +184,19 @@ fn paths(map: &Map, mailbox: &MailboxId, random: &mut Random) -> Vec<Path> {
 }
 
 /// The replies in as many of `frames` as open, and whether all do.
-fn read(onion: usize, keys: &[u8], route: u8, frames: &[Bytes]) -> (Answer, bool) {
-    let mut reader = codec::decode::<ReplyKeys>(keys).map(|keys| keys.reader()).unwrap_or_default();
+fn read(onion: usize, keys: &ReplyKeys, route: u8, frames: &[Bytes]) -> (Answer, bool) {
+    let mut reader = keys.reader();
     let opened = Vec::from_iter(frames.iter().map_while(|frame| reader.read(route, frame).ok()));
     let is_sound = opened.len() == frames.len();
     let replies = opened.into_iter().flatten().collect();
-    (Answer { onion, replies, extras: reader.extras().clone(), is_whole: reader.ended() }, is_sound)
+    (
+        Answer {
+            onion,
+            replies,
+            extras: reader.extras().clone(),
+            is_whole: reader.ended(),
+            other_keys: Vec::new(),
+        },
+        is_sound,
+    )
 }

@@ -101,6 +101,17 @@ impl Tracker {
         cx.archive.take_receipt(keeping.map(|keeping| keeping.receipt));
     }
 
+    /// The group as an answer showed it to a device that had `held`. Nothing is adopted, since the device may have a
+    /// later record by now, or have been removed.
+    pub fn open_answer(&self, me: &DeviceKeys, mut held: Held, pages: &[RecordPage]) -> Option<Group> {
+        for answer in pages.split_inclusive(|page| page.end) {
+            let slots = answer.iter().flat_map(|page| page.slots.iter().cloned());
+            let next = held.clone().followed_by(answer[0].record.clone()?, slots);
+            held = may_follow(&self.entry.charter.mailbox, &held, &next).then_some(next)?;
+        }
+        self.open(me, &held).ok()
+    }
+
     /// Ends the intents of this device's last upload if `in_force` follows from it, though no answer said that it was taken.
     /// The worker may since have lost the right to see its outcome, or whom to invite.
     fn recognize_attempt(&mut self, cx: &mut Context<impl CryptoRng>, in_force: &Held) -> Option<Group> {

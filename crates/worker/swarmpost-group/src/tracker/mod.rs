@@ -231,6 +231,11 @@ pub struct Archive {
 }
 
 impl Archive {
+    /// The last record that was opened.
+    pub fn held(&self) -> &Held {
+        &self.held
+    }
+
     /// The wishes that wait, in order.
     pub fn wishes(&self) -> impl Iterator<Item = &Wish> {
         self.intents.iter().map(|intent| &intent.wish)

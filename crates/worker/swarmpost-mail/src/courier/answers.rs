@@ -4,11 +4,9 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use swarmpost_base::{Extras, MailboxId, SigningKey, WallTime, codec};
+use swarmpost_base::{Extras, MailboxId, SigningKey, codec};
 use swarmpost_map::Map;
-use swarmpost_wire::courier::READ_AT;
-use swarmpost_wire::custody::FIRST_NEW;
-use swarmpost_wire::mail::{Cursor, Page, Refusal, Reply};
+use swarmpost_wire::mail::{Refusal, Reply};
 use swarmpost_wire::record::RecordPage;
 
 use super::{Courier, CourierError, Delay, Errand, FileName, STATE, State, TRIPS, Trip};
@@ -16,7 +14,7 @@ use crate::jobs::{Outcome, TaskName};
 use crate::{Event, Followed, Result};
 
 /// A read that was cut short asks for so many times as much room in the next file.
-const GROWTH: u64 = 4;
+pub(super) const GROWTH: u64 = 4;
 
 /// Opens the chunks of a read with its mailbox's read key.
 pub type Unseal = fn(&SigningKey, &[Bytes]) -> Vec<(Reply, Extras)>;
@@ -31,6 +29,8 @@ pub struct Answer {
     pub extras: Extras,
     /// Whether the member itself ended them.
     pub is_whole: bool,
+    /// What opens the replies by the routes that this file has not used.
+    pub other_keys: Vec<u8>,
 }
 
 /// What a file has brought. The field names are JSON's.
@@ -62,7 +62,7 @@ pub struct Opened {
 }
 
 impl Answer {
-    fn records(&self) -> Vec<RecordPage> {
+    pub(super) fn records(&self) -> Vec<RecordPage> {
         let pages = self.replies.iter();
         pages
             .filter_map(|it| if let Reply::Record(page) = it { Some((**page).clone()) } else { None })
@@ -83,7 +83,9 @@ impl Courier<'_> {
         let (tx, mut state) = (self.0, self.state()?);
         let mut trip = TRIPS.get(tx, name)?.ok_or(CourierError::NotOurs)?;
         let heard = Vec::from_iter(
-            answers.iter().filter_map(|answer| Some((&trip.errands.get(answer.onion)?.as_ref()?.0, answer))),
+            answers
+                .iter()
+                .filter_map(|answer| Some((&trip.errands.get(answer.onion)?.as_ref()?.errand, answer))),
         );
         let (saved, answers_saved) = map.map_or(Ok((0, 0)), |map| self.take_sends(map, &heard))?;
         let groups_changed = count_changed(&heard);
@@ -91,17 +93,11 @@ impl Courier<'_> {
         let mut has_more = note_cut_records(&heard, &mut state);
         let (mut ended, mut up_to_date) = (BTreeSet::new(), BTreeSet::new());
         for (errand, answer) in &heard {
-            let (mailbox, cursor) = &match errand {
-                Errand::Mailbox { mailbox, cursor, .. } => (*mailbox, *cursor),
-                Errand::Record(record) if let Some(mailbox) = record.new_group() => {
-                    (mailbox, Cursor::default())
-                }
-                _ => continue,
-            };
+            let Some((ref mailbox, _)) = errand.read() else { continue };
             if self.has_record_of(mailbox, answer)? {
                 up_to_date.insert(*mailbox);
             }
-            match self.take_mailbox(mailbox, *cursor, answer, unseal, trip.packed_at, &mut state)? {
+            match self.take_mailbox(errand, answer, unseal, trip.packed_at, &mut state)? {
                 Some(true) => drop(ended.insert(*mailbox)),
                 Some(false) => has_more |= answer.is_whole,
                 None => {}
@@ -117,19 +113,27 @@ impl Courier<'_> {
                 .try_for_each(|queue| tx.groups().ask_for_revocations(&queue.0))?;
         }
         for answer in answers.iter().filter(|answer| answer.is_whole) {
-            trip.errands.get_mut(answer.onion).into_iter().for_each(|errand| *errand = None);
+            let Some(open) = trip.errands.get_mut(answer.onion) else { continue };
+            open.take_if(|asked| asked.errand.read().is_none());
+            if let Some(asked) = open {
+                (asked.keys, asked.is_answered) = (answer.other_keys.clone(), true);
+                if let Errand::Mailbox { key, .. } = &mut asked.errand {
+                    *key = None;
+                }
+            }
         }
         if has_map {
             state.map_at = state.map_at.max(Some(trip.packed_at));
         }
-        self.settle(&mut state)?;
         TRIPS.put(tx, name, &trip)?;
+        self.tend_records(&mut state)?;
+        self.settle(&mut state)?;
         Ok(Opened {
             saved,
             answers_saved,
             groups_changed,
             received: self.count_received(),
-            unanswered: trip.errands.iter().flatten().count() as u64,
+            unanswered: trip.errands.iter().flatten().filter(|asked| !asked.is_answered).count() as u64,
             has_more,
             files_left: tx.downloading().wanted()?.len() as u64,
             is_repeat: false,
@@ -178,76 +182,6 @@ impl Courier<'_> {
         jobs.into_iter().try_for_each(|(record, pages)| self.take_record(record, pages))?;
         // The list may have been read after the book, so it cannot vouch for that.
         self.0.staff().forget_that_book_is_new().map(|()| are_latest)
-    }
-
-    /// Takes a read's pages and parts. Returns whether they reached the mailbox's end, if any could be opened.
-    fn take_mailbox(
-        self,
-        mailbox: &MailboxId,
-        asked: Cursor,
-        answer: &Answer,
-        unseal: Unseal,
-        packed_at: WallTime,
-        state: &mut State,
-    ) -> Result<Option<bool>> {
-        let (tx, incoming) = (self.0, self.0.incoming());
-        let Some(followed) = self.followed(mailbox)? else { return Ok(None) };
-        if answer.replies.contains(&Reply::Declined(Refusal::NotOwner)) {
-            incoming.fetch_refused(mailbox)?;
-        }
-        let chunks = answer.replies.iter().filter_map(|it| match it {
-            Reply::Collected(chunk) => Some(chunk.clone()),
-            _ => None,
-        });
-        let replies = unseal(&followed.key, &Vec::from_iter(chunks));
-        let last = replies
-            .iter()
-            .rev()
-            .find_map(|(it, _)| if let Reply::Page(page) = it { Some(page) } else { None });
-        // It may be of another history, and so is taken whole or not at all.
-        let is_behind = last.is_some_and(|page| page.next() < followed.cursor.number);
-        let (mut is_end, mut date, mut bytes) = (None, None, 0);
-        for (reply, extras) in &replies {
-            match reply {
-                Reply::Page(page) if !is_behind => {
-                    let read_at = extras.get(READ_AT);
-                    let road = tx.wall() - read_at.unwrap_or_default().max(packed_at);
-                    incoming.note_fork(mailbox, extras.get(FIRST_NEW))?;
-                    if incoming.take_page(mailbox, &aged(page, road))?.is_none() {
-                        return Ok(None);
-                    }
-                    date = date.max(if page.end { read_at } else { page.saved_at.last().copied() });
-                    is_end = Some(page.end);
-                    bytes += page.items.iter().map(|item| item.body.len() as u64).sum::<u64>();
-                }
-                Reply::Part { id, index, body } => {
-                    let downloading = tx.downloading();
-                    for file in downloading.wanted()?.into_iter().filter(|file| file.mailbox == *mailbox) {
-                        // An old word that a part is gone may be from before its sender sent it again.
-                        if downloading.item(file.row)? == Some(*id) && (body.is_some() || !is_behind) {
-                            downloading.store_part(file.row, *index, body.as_deref(), false)?;
-                        }
-                    }
-                }
-                Reply::Declined(Refusal::Diverged) if asked.number > 0 => {
-                    incoming.diverged(mailbox, asked)?
-                }
-                _ => {}
-            }
-        }
-        // Only now, since word of a sign-out casts doubt on all that has come with it.
-        date.map_or(Ok(()), |date| incoming.note_collected(mailbox, date, packed_at))?;
-        if let Some(is_end) = is_end {
-            let files = tx.downloading().wanted()?.into_iter().filter(|file| file.mailbox == *mailbox);
-            let (mut pressing, mut others) = (0, 0);
-            for file in files {
-                *(if self.is_pressing(&file)? { &mut pressing } else { &mut others }) += file.bytes_left;
-            }
-            // Text comes before the other files, so those count for little.
-            let files = pressing + others.min(bytes.max(1 << 16));
-            state.bytes.insert(*mailbox, if is_end { bytes + files } else { bytes * GROWTH });
-        }
-        Ok(is_end)
     }
 
     /// A mailbox, unless the device has stopped reading it since the file was packed.
@@ -340,14 +274,4 @@ fn count_changed(heard: &[(&Errand, &Answer)]) -> u64 {
         _ => None,
     });
     BTreeSet::from_iter(changed).len() as u64
-}
-
-/// A page as its member would give it after so long on the road.
-fn aged(page: &Page, time: std::time::Duration) -> Page {
-    let seconds = if page.items.is_empty() { 0 } else { time.as_secs().try_into().unwrap_or(u32::MAX) };
-    Page {
-        age_seconds: page.age_seconds.saturating_add(seconds),
-        expires_in_seconds: page.expires_in_seconds.saturating_sub(seconds),
-        ..page.clone()
-    }
 }

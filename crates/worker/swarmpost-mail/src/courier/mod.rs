@@ -4,12 +4,14 @@
 
 mod answers;
 mod files;
+mod former_keys;
+mod pages;
 mod reads;
 mod records;
 mod sends;
 mod sign_outs;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -132,8 +134,31 @@ enum Errand {
         mailbox: MailboxId,
         known: Option<Known>,
         cursor: Cursor,
+        /// The seed of the read key, until the read has been answered. The device may have another key by then.
+        key: Option<[u8; 32]>,
     },
     Record(RecordErrand),
+}
+
+impl Errand {
+    /// The mailbox whose mail it asks for, and from where.
+    fn read(&self) -> Option<(MailboxId, Cursor)> {
+        match self {
+            Self::Mailbox { mailbox, cursor, .. } => Some((*mailbox, *cursor)),
+            Self::Record(record) => Some((record.new_group()?, Cursor::default())),
+            _ => None,
+        }
+    }
+}
+
+/// An onion whose replies may still come.
+#[derive(Serialize, Deserialize)]
+struct Asked {
+    errand: Errand,
+    /// What opens them.
+    keys: Vec<u8>,
+    /// A read of mail stays open even so, since another driver may have made it at another time.
+    is_answered: bool,
 }
 
 /// A file that has been packed.
@@ -141,8 +166,8 @@ enum Errand {
 struct Trip {
     name: FileName,
     packed_at: WallTime,
-    /// For each onion: what opens its replies. It is forgotten once they have been taken.
-    errands: Vec<Option<(Errand, Vec<u8>)>>,
+    /// One for each onion, until nothing more can come of it.
+    errands: Vec<Option<Asked>>,
     /// The posts whose news it asks for.
     briefings: BTreeMap<MailboxId, Briefing>,
 }
@@ -168,6 +193,8 @@ struct State {
     briefed: BTreeMap<MailboxId, Briefing>,
     /// The names of the files that may come back, oldest first.
     trips: Vec<FileName>,
+    /// The names under which groups' records are kept as those files had them.
+    records: BTreeSet<String>,
 }
 
 /// How far behind a device is that has had no link since it last used a courier. The field names are JSON's.
@@ -215,7 +242,9 @@ impl Courier<'_> {
             // Those of an earlier release can no longer come back.
             TRIPS.clear(tx)?;
         }
-        let errands = plan.orders.into_iter().map(|order| order.errand).zip(keys).map(Some).collect();
+        let asked =
+            |(order, keys): (Order, _)| Some(Asked { errand: order.errand, keys, is_answered: false });
+        let errands = plan.orders.into_iter().zip(keys).map(asked).collect();
         TRIPS.put(tx, &name, &Trip { name, packed_at: tx.wall(), errands, briefings: plan.briefings })?;
         state.trips.push(name);
         while let [oldest, _, ..] = state.trips[..]
@@ -224,13 +253,14 @@ impl Courier<'_> {
         {
             TRIPS.remove(tx, &state.trips.remove(0))?;
         }
+        self.tend_records(&mut state)?;
         tx.set_setting(STATE, &state)
     }
 
     /// The keys to the replies of each onion in a file, unless those have been taken.
     pub fn keys(self, name: &FileName) -> Result<Vec<Option<Vec<u8>>>> {
         let trip = TRIPS.get(self.0, name)?.ok_or(CourierError::NotOurs)?;
-        Ok(trip.errands.into_iter().map(|errand| errand.map(|(_, keys)| keys)).collect())
+        Ok(trip.errands.into_iter().map(|asked| Some(asked?.keys)).collect())
     }
 
     /// When the device's map was last known to be the newest.

@@ -100,7 +100,7 @@ impl Courier<'_> {
             extras.set(SHOWN_IN, &epochs);
         }
         let request = Request { mailbox, op: Op::Fetch(Fetch { cursor, record, ..Fetch::default() }) };
-        let errand = Errand::Mailbox { mailbox, known: record, cursor };
+        let errand = Errand::Mailbox { mailbox, known: record, cursor, key: Some(*key.seed()) };
         Ok((
             Order { request, extras, key: Some(key), stage: Stage::Reads, errand },
             self.parts_wanted(&mailbox)?,

@@ -1,13 +1,15 @@
 //! How posts leave and arrive. In the outbox a post waits under its group's key, and is sealed for the record in force.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use swarmpost_base::{MailboxId, PublicKey, SigningKey};
 use swarmpost_envelope::{Address, GroupKeys, MailboxKeys};
-use swarmpost_group::Secret;
-use swarmpost_group::tracker::{Tracker, View};
+use swarmpost_group::Authors;
+use swarmpost_group::tracker::{Standing, Tracker, Trouble, View};
+use swarmpost_wire::held::Held;
 use swarmpost_wire::mail::{Item, Op, Refusal};
-use swarmpost_wire::record::{Known, RecordId};
+use swarmpost_wire::record::{Known, RecordId, RecordPage};
 
 use super::{Groups, Kept};
 use crate::Result;
@@ -178,15 +180,31 @@ impl Groups<'_> {
         else {
             return Ok(Vec::new());
         };
-        let (read, authors) = (view.read_key(), self.authors(tracker)?);
-        let opening = |&(epoch, ref key): &(u32, Secret)| {
-            let (keys, authors) =
-                (GroupKeys::of_record(entry.charter.mailbox, read.clone(), epoch, key.0), authors.clone());
-            MailboxKeys::Group(
-                keys.only_from(move |author| authors.as_ref().is_none_or(|all| all.include(author, epoch))),
-            )
-        };
-        Ok(keys.iter().rev().map(opening).collect())
+        let keys = keys.iter().map(|(epoch, key)| (*epoch, key.0));
+        Ok(opening_keys(entry.charter.mailbox, view.read_key(), keys, self.authors(tracker)?))
+    }
+
+    /// The record that the device has of a group.
+    pub(crate) fn held_record(self, key: &PublicKey) -> Result<Held> {
+        Ok(self.archive(key)?.held().clone())
+    }
+
+    /// The read key and the keys of posts, as they were for a read that a device which had `held` got `pages` for.
+    /// A worker who has since left by choice gets none.
+    pub(crate) fn keys_as_of(
+        self,
+        key: &PublicKey,
+        held: Held,
+        pages: &[RecordPage],
+    ) -> Result<Option<(SigningKey, Vec<MailboxKeys>)>> {
+        let Some(Kept { tracker, .. }) = self.get(key)? else { return Ok(None) };
+        let is_wanted = (tracker.can_get_keys() || tracker.standing() == Standing::Removed)
+            && tracker.trouble != Some(Trouble::FormerAdmin);
+        let group = if is_wanted { tracker.open_answer(&self.0.keys()?, held, pages) } else { None };
+        Ok(group.map(|group| {
+            let (keys, authors) = (group.seal_keys().into_iter(), Some(Arc::new(group.authors())));
+            (group.read_key(), opening_keys(tracker.entry.charter.mailbox, group.read_key(), keys, authors))
+        }))
     }
 
     fn undone_removal(self, person: &Address) -> Result<String> {
@@ -195,4 +213,20 @@ impl Groups<'_> {
             "the group's swarm lost the removal of {name}, and an admin must make it again, unless you go on with `group join`"
         ))
     }
+}
+
+/// The latest first. Each opens only the posts of those who could post under it, if the `authors` are known.
+fn opening_keys(
+    mailbox: MailboxId,
+    read: SigningKey,
+    keys: impl DoubleEndedIterator<Item = (u32, [u8; 32])>,
+    authors: Option<Arc<Authors>>,
+) -> Vec<MailboxKeys> {
+    let opening = |(epoch, key)| {
+        let (keys, authors) = (GroupKeys::of_record(mailbox, read.clone(), epoch, key), authors.clone());
+        MailboxKeys::Group(
+            keys.only_from(move |author| authors.as_ref().is_none_or(|all| all.include(author, epoch))),
+        )
+    };
+    keys.rev().map(opening).collect()
 }

@@ -81,6 +81,11 @@ impl Shown {
 }
 
 impl Awaited {
+    /// For a page that takes no place in the mailbox's order.
+    pub(crate) fn unordered(is_crowded: bool) -> Self {
+        Self { is_crowded, ..Self::default() }
+    }
+
     /// Whether a message that would take `row` is later than something that was shown in a higher one.
     fn comes_too_early(&self, row: Row, number: u64, record: &Record) -> bool {
         let is_new = self.first_new.is_some_and(|first| number >= first);

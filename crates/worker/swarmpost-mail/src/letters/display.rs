@@ -52,7 +52,7 @@ pub(crate) struct Timing {
     age: Duration,
     /// How much longer it may have waited.
     error: Duration,
-    is_live: bool,
+    source: Source,
     /// No message of this device's from then on can have been answered yet.
     unanswered_from: Option<Time>,
 }
@@ -67,7 +67,7 @@ impl Timing {
             first: page.after.saturating_add(page.gone()).saturating_add(1),
             age,
             error: AGE_ERROR_MIN + (age + life) / AGE_ERRORS_IN_RETENTION,
-            is_live: source == Source::Live,
+            source,
             unanswered_from: tx.db.display().run_from(now)?,
         })
     }
@@ -101,9 +101,9 @@ impl Tx<'_> {
         conversation: &PublicKey,
         written_at: WallTime,
     ) -> Result<Time> {
-        let Timing { now, first, age, error, is_live, unanswered_from } = *arrival.timing;
+        let Timing { now, first, age, error, source, unanswered_from } = *arrival.timing;
         let ago = match (self.wall() - written_at).saturating_sub(STAMP_ROUNDING) {
-            _ if is_live => Duration::ZERO,
+            _ if source == Source::Live => Duration::ZERO,
             claimed if claimed > age + error => age,
             claimed if arrival.number == first => claimed.max(age),
             claimed => claimed,
@@ -111,6 +111,10 @@ impl Tx<'_> {
         let written = now - ago;
         let answerable = written..unanswered_from.map_or(written + error, |from| from.min(written + error));
         let time = self.db.display().last_sent(conversation, answerable, row)?.unwrap_or(written);
+        if source == Source::Carried && arrival.passed {
+            // Its mailbox's later mail has come first, and an old order must not stand behind the one that replaced it.
+            return Ok(time);
+        }
         self.within_order(&arrival.mailbox, arrival.awaited.any, row, time)
     }
 

@@ -67,6 +67,8 @@ pub enum Source {
     Backlog,
     /// One that had reached the end, so that the page is of mail that has only just been stored.
     Live,
+    /// A courier's, which may be weeks old, and have the only copy of what the swarm has since let go.
+    Carried,
 }
 
 /// What the engine needs in order to read mailboxes.
@@ -103,6 +105,16 @@ impl Incoming<'_> {
     ///
     /// Returns `None`, and stores nothing, if the page starts beyond the cursor: that would skip mail.
     pub fn take_page(&self, name: &MailboxId, page: &Page) -> Result<Option<Digests>> {
+        self.take_page_with(name, page, &[])
+    }
+
+    /// The same, with `former_keys` to try after those that the mailbox has now.
+    pub(crate) fn take_page_with(
+        &self,
+        name: &MailboxId,
+        page: &Page,
+        former_keys: &[MailboxKeys],
+    ) -> Result<Option<Digests>> {
         let tx = self.0;
         let mut mailbox = tx.db.mailboxes().get(name)?;
         if page.after > mailbox.cursor.number {
@@ -116,7 +128,10 @@ impl Incoming<'_> {
             self.doubt_ahead(name, page)?;
         }
         let awaited = self.awaited(name, Some(page))?;
-        let digests = self.take_items(&mut mailbox, page, &awaited)?;
+        if !page.items.is_empty() {
+            tx.tell(|feature| feature.page_came(tx, &mailbox, page))?;
+        }
+        let digests = self.take_items(&mut mailbox, page, &awaited, former_keys, false)?;
         let is_end = page.end && page.next() >= mailbox.cursor.number;
         if page.next() >= mailbox.cursor.number {
             mailbox.waiting = self.waiting_after(&mailbox, page)?;
@@ -151,6 +166,20 @@ impl Incoming<'_> {
             tx.tell(|feature| feature.reached_end(tx, &mailbox, page))?;
         }
         Ok(Some(digests))
+    }
+
+    /// Takes the new mail in a page that cannot move the cursor: it is overtaken, or may be of another history.
+    /// What else the page says of its mailbox is old news.
+    pub(crate) fn take_aside(
+        &self,
+        name: &MailboxId,
+        page: &Page,
+        former_keys: &[MailboxKeys],
+    ) -> Result<()> {
+        let mut mailbox = self.0.db.mailboxes().get(name)?;
+        let awaited = Awaited::unordered(self.0.is_crowded()?);
+        self.take_items(&mut mailbox, page, &awaited, former_keys, true)?;
+        Ok(self.0.db.mailboxes().put(&mailbox)?)
     }
 
     /// Hears that `cursor`, or what is held ahead of it, is not of the mailbox's present history. All is read again, and what was seen is hidden.
@@ -212,24 +241,32 @@ impl Incoming<'_> {
     }
 
     /// Another process may be ahead, and in another history. So even what lies behind the cursor is judged by its ID.
-    fn take_items(&self, mailbox: &mut Mailbox, page: &Page, awaited: &Awaited) -> Result<Digests> {
+    fn take_items(
+        &self,
+        mailbox: &mut Mailbox,
+        page: &Page,
+        awaited: &Awaited,
+        former_keys: &[MailboxKeys],
+        is_aside: bool,
+    ) -> Result<Digests> {
         if page.items.is_empty() {
             return Ok(Vec::new());
         }
-        self.0.tell(|feature| feature.page_came(self.0, mailbox, page))?;
-        let (keys, timing) = (self.opening_keys(&mailbox.keys)?, Timing::of(self.0, page, self.1)?);
+        let keys = [self.opening_keys(&mailbox.keys)?, former_keys.to_vec()].concat();
+        let timing = Timing::of(self.0, page, self.1)?;
         let expires_at = self.0.wall() + Duration::from_secs(page.expires_in_seconds.into());
         let before_items = page.after.saturating_add(page.gone());
-        // A page that was held up may bring what has since been counted as gone, and later mail shown in its place.
+        // A page that a link held up may bring what has since been counted as gone, and later mail shown in its place.
         let gone_through = self.0.db.mailboxes().gone_through(&mailbox.name)?.min(mailbox.cursor.number);
         let digests = (1..).zip(&page.items).map(|(place, item)| {
             let number = before_items.saturating_add(place);
-            if number <= gone_through {
+            if number <= gone_through && self.1 != Source::Carried {
                 return Ok(None);
             }
             let arrival = self.arrival(mailbox, item, number, expires_at, &timing, awaited)?;
             let saved_at = page.saved_at.get(place as usize - 1).copied();
-            self.take_item(mailbox, &keys, item, &Arrival { saved_at, ..arrival })
+            let passed = arrival.passed || is_aside;
+            self.take_item(mailbox, &keys, item, &Arrival { saved_at, passed, ..arrival })
         });
         digests.collect()
     }

@@ -1,7 +1,8 @@
 //! A message that lacks its parts gets them from any later head that repeats it.
 
+use swarmpost_base::{MailboxId, MessageId};
 use swarmpost_envelope::Opened;
-use swarmpost_store::{Body, Phase, Record};
+use swarmpost_store::{Body, Listed, Loss, Phase, Record};
 
 use crate::letters::repeats::{label_name, labelled_as, printed_name, spelt_name};
 use crate::letters::stored;
@@ -41,6 +42,25 @@ impl Tx<'_> {
                 self.db.messages().put(row, &old)?;
             }
             self.await_lost_parts(row, arrival)?;
+        }
+        Ok(())
+    }
+
+    /// Awaits a file again that its swarm had let go, if all of its parts have come after all. There are `count` of those.
+    pub(crate) fn revive_file(&self, mailbox: &MailboxId, id: MessageId, count: usize) -> Result<()> {
+        use Loss::{Barred, Dropped, Expired, GivenUp, Gone};
+        let messages = self.db.messages();
+        for row in messages.received_among(None, id..=id)? {
+            if let Some(Listed { phase: Phase::Failed, record, .. }) = messages.get(row)?
+                && (record.mailbox, usize::from(stored::parts(&record))) == (*mailbox, count)
+                && matches!(messages.loss(row)?, Gone | Expired | Dropped | GivenUp | Barred)
+                && !self.gate().is_blocked(&record.from)?
+            {
+                messages.set_phase(row, Phase::UnderWay)?;
+                self.db.deliveries().set_item(row, id)?;
+                // Its head has no number in the mailbox any more.
+                self.await_parts(row, &record, u64::MAX, self.wall())?;
+            }
         }
         Ok(())
     }
