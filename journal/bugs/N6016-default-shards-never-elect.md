@@ -12,4 +12,4 @@ Status: fixed
 
 **Cost.** A node with over 32 shards replaces a dead leader in a few rounds, and not in one. A shard that a send waits for goes first.
 
-**Test.** `many_shards::every_shard_elects_a_leader_after_a_power_cut` and `so_it_does_if_only_one_disk_is_slow`, on the simulator's new disk with a capacity. Both failed without the fix.
+**Test.** `many_shards::every_shard_elects_a_leader_after_a_power_cut` and `…_if_only_one_disk_is_slow`, on the simulator's new disk with a capacity. Both failed without the fix.

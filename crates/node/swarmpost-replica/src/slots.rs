@@ -47,6 +47,15 @@ pub struct Slot {
     pub last_index: u64,
 }
 
+/// How work ended.
+#[derive(Clone, Copy)]
+pub enum Ending {
+    /// No entry came of it, so its being quick says nothing of the disks.
+    Unused,
+    /// It is over, among members that are this far apart.
+    Done { round_trip: Duration },
+}
+
 pub struct Slots {
     /// Whether the node has so many groups that they take slots at all.
     pub is_on: bool,
@@ -86,9 +95,10 @@ impl Slots {
         self.lines.get(&work).is_some_and(|line| line.held.contains_key(&group))
     }
 
-    /// Whether any group is waiting to do such work.
-    pub fn has_waiting(&self, work: Work) -> bool {
-        self.lines.get(&work).is_some_and(|line| !line.waiting.is_empty())
+    /// Whether any group is waiting to elect a leader that it needs.
+    pub fn has_waiting_elections(&self) -> bool {
+        let first = self.lines.get(&Work::Election).and_then(|line| line.waiting.first());
+        first.is_some_and(|(rank, ..)| *rank < Rank::Last)
     }
 
     pub fn held(&self) -> impl Iterator<Item = (Work, GroupId, Slot)> {
@@ -97,15 +107,18 @@ impl Slots {
             .flat_map(|(work, line)| line.held.iter().map(|(group, slot)| (*work, *group, *slot)))
     }
 
-    /// Frees the slots of `finished` work, which comes with the round trip to its group's members.
-    pub fn release(&mut self, now: Moment, finished: &BTreeMap<(Work, GroupId), Duration>) {
+    /// Frees the slots of `finished` work.
+    pub fn release(&mut self, now: Moment, finished: &BTreeMap<(Work, GroupId), Ending>) {
         for (work, line) in &mut self.lines {
             line.held.retain(|group, slot| {
-                let (took, round_trip) = (now - slot.since, finished.get(&(*work, *group)).copied());
-                if round_trip.is_none() && took < HELD_MAX {
-                    return true;
-                }
-                if took > ON_TIME + 4 * round_trip.unwrap_or_default() {
+                let took = now - slot.since;
+                let round_trip = match finished.get(&(*work, *group)) {
+                    None if took < HELD_MAX => return true,
+                    Some(Ending::Unused) if took <= ON_TIME => return false,
+                    None | Some(Ending::Unused) => Duration::ZERO,
+                    Some(Ending::Done { round_trip }) => *round_trip,
+                };
+                if took > ON_TIME + 4 * round_trip {
                     line.count = (line.count - 1).max(line.count_min);
                 } else if !line.waiting.is_empty() {
                     line.count = (line.count + 1).min(SLOTS_MAX);

@@ -1,13 +1,11 @@
 //! When a copy needs one of its node's [slots](crate::slots), and when it is done with one.
 
-use std::time::Duration;
-
 use swarmpost_base::NodeId;
 
 use super::ShardCopy;
 use crate::node::Node;
 use crate::rule::Standing;
-use crate::slots::{Rank, Slot, Work};
+use crate::slots::{Ending, Rank, Slot, Work};
 
 impl ShardCopy {
     pub fn take_slot(&self, node: &mut Node, work: Work, rank: Rank) -> bool {
@@ -40,22 +38,31 @@ impl ShardCopy {
         }
     }
 
-    /// The round trip to the members, once the work is over or has failed.
-    pub fn finished(&self, node: &Node, work: Work, slot: Slot) -> Option<Duration> {
+    /// `None` while the work is under way.
+    pub fn ending(&self, node: &Node, work: Work, slot: Slot) -> Option<Ending> {
+        let has_grown = self.last_index() > slot.last_index;
         let is_over = match work {
             Work::Election => match &self.leadership {
                 Some(leadership) => leadership.handover.is_none() && self.committed() >= leadership.start,
                 None if self.leader().is_some() => self.raft.commit_to_current_term(),
                 None => !self.election.is_contested(),
             },
-            Work::Return(member) => !self.awaits_return(node, member),
-            Work::Upkeep => {
-                !self.is_leader()
-                    || self.last_index() == slot.last_index
-                    || self.committed() > slot.last_index
+            Work::Return(member) => {
+                // A full disk may not catch up for days.
+                let is_all_it_can = !node.has_room(node.now, member) && self.committed() > slot.last_index;
+                !self.awaits_return(node, member) || is_all_it_can
             }
+            // A change of members is written again once it is committed, and a joint one is followed by its end.
+            Work::Upkeep if self.is_changing_members() => !self.is_leader(),
+            Work::Upkeep => !self.is_leader() || !has_grown || self.committed() > slot.last_index,
         };
-        is_over.then(|| node.peers.round_trip(self.membership.members()))
+        let round_trip = node.peers.round_trip(self.membership.members());
+        is_over.then_some(if has_grown { Ending::Done { round_trip } } else { Ending::Unused })
+    }
+
+    fn is_changing_members(&self) -> bool {
+        let is_ending_here = self.membership.is_joint() && self.membership.voters.contains(&self.me);
+        is_ending_here || !self.disk.changes.is_empty() || self.disk.recorded.membership != self.membership
     }
 
     fn awaits_return(&self, node: &Node, id: NodeId) -> bool {

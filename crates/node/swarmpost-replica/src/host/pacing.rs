@@ -5,7 +5,7 @@ use swarmpost_base::Now;
 use super::Replicas;
 use super::lifecycle::Parked;
 use crate::GroupId;
-use crate::slots::{Rank, Work};
+use crate::slots::{Ending, Rank, Work};
 
 impl Replicas {
     /// Says that a request is waiting for the group to have a leader, so that its election goes before others.
@@ -29,11 +29,11 @@ impl Replicas {
         let groups = self.groups.len() + self.parked.len() + self.foundings.len();
         self.node.slots.is_on = groups > self.node.settings.unpaced_groups_max;
         let finished = self.node.slots.held().filter_map(|(work, id, slot)| {
-            let round_trip = match self.groups.get(&id) {
-                Some(group) => group.finished(&self.node, work, slot)?,
-                None => Default::default(),
+            let ending = match self.groups.get(&id) {
+                Some(group) => group.ending(&self.node, work, slot)?,
+                None => Ending::Unused,
             };
-            Some(((work, id), round_trip))
+            Some(((work, id), ending))
         });
         let finished = finished.collect();
         self.node.slots.release(self.node.now, &finished);
@@ -46,7 +46,7 @@ impl Replicas {
             }
         }
         self.node.peers.is_backed_up = self.node.slots.is_on
-            && (self.node.slots.has_waiting(Work::Election)
+            && (self.node.slots.has_waiting_elections()
                 || !self.foundings.is_empty()
                 || self.parked.values().any(Parked::is_opening));
     }

@@ -247,7 +247,10 @@ impl Replicas {
     }
 
     fn disk_failure(&self, now: Moment, id: GroupId) -> Option<String> {
-        let is_stalled = self.jobs.values().any(|(group, began)| *group == id && now - *began >= DISK_STALL);
+        let is_stalled = self
+            .jobs
+            .values()
+            .any(|(group, began)| *group == id && now - self.queue_moved_at.max(*began) >= DISK_STALL);
         let stall = || is_stalled.then(|| format!("the disk has not finished a write in {DISK_STALL:?}"));
         self.failures.get(&id).cloned().or_else(stall)
     }

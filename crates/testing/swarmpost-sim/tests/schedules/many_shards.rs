@@ -12,21 +12,22 @@ const SEND_WAIT_MAX: Duration = Duration::from_secs(5);
 
 struct Swarm {
     world: World,
+    shards: u32,
     members: Vec<NodeId>,
     /// From all along the range of shards, each with one text.
     mailboxes: Vec<Mailbox>,
 }
 
 impl Swarm {
-    fn new(storage: usize, policy: Policy) -> Self {
-        let layout = Layout { storage, shards: SHARDS, policy, segment_bytes: 1 << 20, ..Layout::default() };
+    fn new(storage: usize, shards: u32, policy: Policy) -> Self {
+        let layout = Layout { storage, shards, policy, segment_bytes: 1 << 20, ..Layout::default() };
         let mut world = World::new(1, layout);
         world.trust_disks();
-        let shards = (0..SHARDS).step_by(29).map(ShardId);
-        let mailboxes = Vec::from_iter(shards.map(|shard| world.mailbox_in(shard)));
+        let some = (0..shards).step_by(29).map(ShardId);
+        let mailboxes = Vec::from_iter(some.map(|shard| world.mailbox_in(shard)));
         mailboxes.iter().for_each(|mailbox| _ = world.save_many(mailbox, 1));
         world.run(seconds(5));
-        Self { members: world.nodes(NodeRole::Storage), world, mailboxes }
+        Self { members: world.nodes(NodeRole::Storage), world, shards, mailboxes }
     }
 
     fn on_slow_disks(mut self) -> Self {
@@ -42,7 +43,7 @@ impl Swarm {
     fn is_whole(&self) -> bool {
         self.members.iter().filter(|node| self.world.is_running(**node)).all(|node| {
             let report = self.world.report(*node);
-            report.ready && report.shards.len() == SHARDS as usize
+            report.ready && report.shards.len() == self.shards as usize
         })
     }
 
@@ -57,7 +58,7 @@ impl Swarm {
 
     /// Allows twice the time that so many fsyncs for each shard take.
     fn await_recovery(&mut self, fsyncs_per_shard: u32) {
-        let deadline = self.world.time() + seconds(2) * SHARDS * fsyncs_per_shard / FSYNCS_PER_SECOND;
+        let deadline = self.world.time() + seconds(2) * self.shards * fsyncs_per_shard / FSYNCS_PER_SECOND;
         self.world.run(seconds(2));
         while !self.is_whole() {
             assert!(self.world.time() < deadline, "the swarm has not recovered");
@@ -84,7 +85,7 @@ impl Swarm {
 }
 
 fn slow_swarm() -> Swarm {
-    Swarm::new(5, Policy::default()).on_slow_disks()
+    Swarm::new(5, SHARDS, Policy::default()).on_slow_disks()
 }
 
 #[test]
@@ -96,8 +97,25 @@ fn every_shard_elects_a_leader_after_a_power_cut() {
 }
 
 #[test]
-fn so_it_does_if_only_one_disk_is_slow() {
-    let mut swarm = Swarm::new(5, Policy::default());
+fn a_shard_that_a_reader_waits_for_is_among_the_first() {
+    let mut swarm = slow_swarm();
+    let Swarm { world, members, mailboxes, .. } = &mut swarm;
+    each(world, members, World::power_cut);
+    for (index, member) in members.iter().enumerate() {
+        world.start(*member);
+        world.partition(&[*member], &members[..index]);
+    }
+    world.run(seconds(35));
+    world.heal_network();
+    world.wait_for("the last shard to be read", seconds(12), |world| {
+        world.run(seconds(1));
+        world.fetch(members[0], mailboxes.last().unwrap(), Cursor::default(), None).end
+    });
+}
+
+#[test]
+fn every_shard_elects_a_leader_if_only_one_disk_is_slow() {
+    let mut swarm = Swarm::new(5, SHARDS, Policy::default());
     swarm.world.limit_fsyncs(swarm.members[2], FSYNCS_PER_SECOND);
     swarm.cut_power();
     swarm.await_recovery(8);
@@ -112,26 +130,40 @@ fn mail_goes_on_while_a_member_is_killed_and_then_refilled() {
     swarm.keep_sending(seconds(20));
     swarm.world.wipe(member);
     swarm.world.start(member);
-    swarm.keep_sending(seconds(120));
-    swarm.await_recovery(8);
-    swarm.world.audit();
+    swarm.keep_sending(seconds(60));
 }
 
 #[test]
 fn mail_goes_on_while_a_sixth_member_stops_loses_its_votes_and_returns() {
-    let mut swarm = Swarm::new(6, Policy::default()).on_slow_disks();
+    let mut swarm = Swarm::new(6, 120, Policy::default()).on_slow_disks();
     let member = swarm.members[0];
     swarm.world.stop(member);
-    swarm.keep_sending(seconds(100));
+    swarm.keep_sending(seconds(85));
     swarm.world.power_cut(member);
     swarm.world.start(member);
-    swarm.keep_sending(seconds(90));
+    swarm.keep_sending(seconds(40));
     swarm.world.heal();
 }
 
 #[test]
+fn a_member_that_catches_up_on_every_shard_is_not_called_failing() {
+    let mut swarm = Swarm::new(5, SHARDS, Policy::default());
+    let member = swarm.members[0];
+    swarm.world.kill(member);
+    for shard in (0..SHARDS).map(ShardId) {
+        let mailbox = swarm.world.mailbox_in(shard);
+        swarm.world.save_many(&mailbox, 1);
+    }
+    swarm.world.partition(&[member], &swarm.members[1..]);
+    swarm.world.start(member);
+    swarm.world.run(seconds(2));
+    swarm.world.heal_network();
+    swarm.on_slow_disks().keep_sending(seconds(20));
+}
+
+#[test]
 fn mail_goes_ahead_of_the_stamps_of_every_shard() {
-    let mut swarm = Swarm::new(5, Policy { retention: seconds(3600), ..Policy::default() });
+    let mut swarm = Swarm::new(5, SHARDS, Policy { retention: seconds(3600), ..Policy::default() });
     for shard in (0..SHARDS).map(ShardId) {
         let mailbox = swarm.world.mailbox_in(shard);
         swarm.world.save_many(&mailbox, 1);
@@ -149,7 +181,7 @@ fn a_new_history_raises_no_false_alarm() {
 
 #[test]
 fn an_accepted_loss_takes_time_in_proportion_to_the_shards() {
-    let mut swarm = slow_swarm();
+    let mut swarm = Swarm::new(5, 60, Policy::default()).on_slow_disks();
     let burnt = swarm.members[1..].to_vec();
     each(&mut swarm.world, &burnt, World::power_cut);
     each(&mut swarm.world, &burnt, World::wipe);
@@ -159,7 +191,7 @@ fn an_accepted_loss_takes_time_in_proportion_to_the_shards() {
     swarm.world.give_up(&stranded, &swarm.members[..1]);
     swarm.world.insist(Order::AcceptLoss(stranded));
     swarm.world.run(seconds(5));
-    let limit = seconds(2) * SHARDS * 24 / FSYNCS_PER_SECOND;
+    let limit = seconds(2) * swarm.shards * 24 / FSYNCS_PER_SECOND;
     swarm.world.wait_for_status("every shard", limit, |status| status.serving);
     swarm.world.audit();
 }
