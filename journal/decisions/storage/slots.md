@@ -33,6 +33,7 @@ Each is one run of a debug build on a crowded machine.
 
 - That pacing campaigns would do for `new-history`. Every leader first raised its term, which cost each disk an fsync for each shard before any campaign began. A leader now keeps its old term, and takes no mail, until it has a slot. It then campaigns at once.
 - That a slot could cover all that follows an election. The new epoch and the settling of locks come later, and filled the queue until they took slots of their own.
+- That a slot could come back once a quorum had the entry. The slowest member then fell ever further behind, and its own shards' mail waited 8.6 s while a sixth member lost its votes. A slot now waits up to 2 s for it.
 - That only elections and chores strike all shards at once. So do [the questions to mirrors](../../bugs/N6461-questions-to-mirrors-never-end.md) after a loss.
 - That a new history would gather its voters in one step. It added them one by one as they arrived, and a shard cost its founder about 50 fsyncs. It now waits for all who are coming.
 

@@ -42,7 +42,7 @@ pub enum Rank {
 /// A slot that a group holds.
 #[derive(Clone, Copy)]
 pub struct Slot {
-    since: Moment,
+    pub since: Moment,
     /// The group's last index when it was taken.
     pub last_index: u64,
 }

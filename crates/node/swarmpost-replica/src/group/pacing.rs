@@ -1,11 +1,16 @@
 //! When a copy needs one of its node's [slots](crate::slots), and when it is done with one.
 
+use std::time::Duration;
+
 use swarmpost_base::NodeId;
 
 use super::ShardCopy;
 use crate::node::Node;
 use crate::rule::Standing;
 use crate::slots::{Ending, Rank, Slot, Work};
+
+/// A member that takes longer than this may have a disk that hangs.
+const STRAGGLER_WAIT: Duration = Duration::from_secs(2);
 
 impl ShardCopy {
     pub fn take_slot(&self, node: &mut Node, work: Work, rank: Rank) -> bool {
@@ -56,6 +61,16 @@ impl ShardCopy {
             Work::Upkeep if self.is_changing_members() => !self.is_leader(),
             Work::Upkeep => !self.is_leader() || !has_grown || self.committed() > slot.last_index,
         };
+        // A member that no quorum needs would fall ever further behind, and the mail of the groups that it leads waits for its disk.
+        let is_behind = |id: &NodeId| {
+            self.matched(*id) <= slot.last_index
+                && node.has_room(node.now, *id)
+                && self.member(*id).is_some_and(|member| member.standing.is_some() && member.copy.is_none())
+        };
+        let may_wait = work != Work::Election && has_grown && node.now - slot.since < STRAGGLER_WAIT;
+        if may_wait && self.others().iter().any(is_behind) {
+            return None;
+        }
         let round_trip = node.peers.round_trip(self.membership.members());
         is_over.then_some(if has_grown { Ending::Done { round_trip } } else { Ending::Unused })
     }

@@ -17,6 +17,11 @@ impl World {
         self.node_mut(node).fsync_time = Some(Duration::from_secs(1) / per_second);
     }
 
+    /// How many jobs are at such a disk.
+    pub fn queued_jobs(&self, node: NodeId) -> usize {
+        self.node(node).process.as_ref().map_or(0, |process| process.disk_queue.len())
+    }
+
     pub(crate) fn queue_job(&mut self, id: NodeId, job: JobId) {
         let Some(process) = self.process(id) else { return };
         process.disk_queue.push_back(job);
@@ -35,7 +40,7 @@ impl World {
             let before = world.disk(id).fsync_count();
             let result = world.run_job(id, job);
             let further = (world.disk(id).fsync_count() - before).saturating_sub(1);
-            let queued = world.process(id).map_or(0, |process| process.disk_queue.len());
+            let queued = world.queued_jobs(id);
             tracing::debug!(node = %id, s = world.elapsed.as_secs(), fsyncs = world.disk(id).fsync_count() - before, queued, "a job has run");
             world.after_in(id, fsync_time * further as u32, move |world| {
                 if let Some(result) = result {

@@ -172,6 +172,22 @@ fn mail_goes_ahead_of_the_stamps_of_every_shard() {
 }
 
 #[test]
+fn stamps_do_not_pile_up_at_the_one_slow_disk_that_no_quorum_needs() {
+    let mut swarm = Swarm::new(5, SHARDS, Policy { retention: seconds(3600), ..Policy::default() });
+    for shard in (0..SHARDS).map(ShardId) {
+        let mailbox = swarm.world.mailbox_in(shard);
+        swarm.world.save_many(&mailbox, 1);
+    }
+    swarm.world.limit_fsyncs(swarm.members[0], FSYNCS_PER_SECOND);
+    swarm.world.run(seconds(10));
+    for _ in 0..10 {
+        swarm.world.run(seconds(1));
+        let queued = swarm.world.queued_jobs(swarm.members[0]);
+        assert!(queued < 2 * FSYNCS_PER_SECOND as usize, "{queued} jobs are waiting");
+    }
+}
+
+#[test]
 fn a_new_history_raises_no_false_alarm() {
     let mut swarm = slow_swarm();
     swarm.world.start_new_history();
