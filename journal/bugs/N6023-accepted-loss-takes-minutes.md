@@ -12,4 +12,4 @@ Status: partly fixed
 
 **What is left.** A debug build on a crowded machine still took about a minute, and no optimised build has been timed. One node founds every shard, and visits each waiting one at every tick. The command still exits 4 if that takes over 20 s.
 
-**Test.** `many_shards::an_accepted_loss_takes_time_in_proportion_to_the_shards`. It counts fsyncs, and not CPU time.
+**Test.** `many_shards::an_accepted_loss_takes_time_in_proportion_to_the_shards`. It counts fsyncs, and not CPU time. With 200 shards it failed before these fixes and passed after them, but took minutes, so it now has 60. `trials/depth/accepted_loss_of_default_shards_takes_minutes` has the real programs.

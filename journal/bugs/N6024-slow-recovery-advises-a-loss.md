@@ -8,7 +8,7 @@ Status: partly fixed
 
 **Cause.** A copy called itself stranded if it had had no leader for 5 s, and no votes were being written just then.
 
-**Fix.** The elections now take [slots](../decisions/storage/slots.md). A copy that has won its trial says that a leader is coming, and none calls itself stranded while any voter has logs waiting to be opened or to campaign.
+**Fix.** The elections now take [slots](../decisions/storage/slots.md). A copy that has won its trial says that a leader is coming, and none calls itself stranded while any voter has logs waiting to be opened or to campaign. A write that waits in a long queue is no longer taken for one that hangs, while that queue moves.
 
 **What is left.** The other two leads were not tried. A survivor's own hand-over can fill a disk that has no room for a second copy. And each power cut adds an epoch for every shard to each worker's map, about 27 kB with 960 shards.
 

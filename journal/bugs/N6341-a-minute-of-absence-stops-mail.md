@@ -10,4 +10,4 @@ Status: fixed
 
 **Fix.** A change of members takes one of the [slots](../decisions/storage/slots.md), and so do the handovers when the member stops and returns.
 
-**Test.** `many_shards::mail_goes_on_while_a_sixth_member_stops_loses_its_votes_and_returns`.
+**Test.** `many_shards::mail_goes_on_while_a_sixth_member_stops_loses_its_votes_and_returns`, which was never run to its end without the fix. `stamps_do_not_pile_up_at_the_one_slow_disk_…` covers the wait for the slowest member.

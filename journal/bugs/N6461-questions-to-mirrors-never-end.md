@@ -10,4 +10,4 @@ Status: fixed
 
 **Fix.** A shard gathers such questions until it has one of the [slots](../decisions/storage/slots.md), and then answers them all with one entry. A question that is repeated keeps its ticket, so a late answer counts.
 
-**Test.** `many_shards::a_new_history_raises_no_false_alarm` and `an_accepted_loss_takes_time_in_proportion_to_the_shards`. Both failed without the fix, even with elections paced.
+**Test.** `many_shards::a_new_history_raises_no_false_alarm`. It failed without the fix, even with elections paced.
