@@ -122,6 +122,20 @@ fn a_device_that_reads_the_order_late_lists_those_who_were_revoked_or_moved_mean
 }
 
 #[test]
+fn a_board_lacks_whoever_had_gone_before_the_order_although_its_caller_had_not_heard() {
+    let (mut org, [poster, _, _]) = Org::of(6365, 1);
+    let (team, theirs) = (org.key(poster, TEAM), org.world.address(poster));
+    org.order(|tx| tx.add_posters(&team, &[theirs]));
+    org.visit(poster);
+    org.move_away(1);
+    org.world.command(poster, |tx| tx.safety_calls().start(&team, "Check in")).unwrap();
+    org.visit(poster);
+    org.move_away(2);
+    let board = org.board_on(poster);
+    assert_eq!(["Bosco", "Chantal"].map(|name| states_of(&board, name)), [vec![], vec![Safety::Unreachable]]);
+}
+
+#[test]
 fn somebody_who_enrols_after_the_order_and_is_then_revoked_stays_on_the_board() {
     let (mut org, [_]) = Org::of(6044, 1);
     org.call_roll();

@@ -15,12 +15,12 @@ pub(super) fn help(note: &str) -> Answer {
 impl Org {
     /// An organisation whose mail expires within [`Org::expire_mail`].
     pub(super) fn forgetful<const N: usize>(seed: u64) -> (Self, [Worker; N]) {
-        let policy = Policy { retention: Duration::from_mins(30), ..World::layout_for_groups().policy };
+        let policy = Policy { retention: Duration::from_mins(5), ..World::layout_for_groups().policy };
         Self::with_policy(seed, 1, policy)
     }
 
     pub(super) fn expire_mail(&mut self) {
-        self.world.run(Duration::from_mins(45));
+        self.world.run(Duration::from_mins(8));
     }
 
     /// Answers a call, and has that saved.
@@ -232,4 +232,18 @@ fn a_board_is_dated_no_later_than_its_fetch_was_asked_for_or_its_last_answer_was
         "{:?} after {before:?}",
         call.as_of
     );
+}
+
+#[test]
+#[should_panic(expected = "N6368")]
+fn open_n6368_a_position_that_safe_has_ended_is_not_that_of_the_next_call_for_help() {
+    let (mut org, [phone]) = Org::of(6368, 1);
+    let laptop = link(&mut org, phone).unwrap();
+    org.call_roll();
+    org.visit(phone);
+    org.say(phone, 1, &Answer { position: BRIDGE, ..help("Flat tyre") });
+    [phone, laptop].into_iter().for_each(|device| org.visit(device));
+    org.answer(phone, false);
+    org.say(laptop, 1, &help(""));
+    assert_eq!(org.first_on_board().position, None, "N6368");
 }

@@ -47,7 +47,7 @@ fn play(errors: [i64; 2], deeds: [Deed; 2], is_first_sent_late: bool, has_heard:
     org.give_order(phone, deeds[1], "second");
     for device in [phone, laptop, phone, laptop, phone] {
         org.visit(device);
-        org.world.run(Duration::from_mins(3));
+        org.world.run(Duration::from_secs(10));
     }
     org.open_orders(member)
 }

@@ -152,6 +152,7 @@ pub(crate) fn admit(
     }
     if opened.from == tx.identity().address() && tx.echoed(&group, id, opened.record)? {
         tx.timers().note_announced(&group, opened.timer, saved_at)?;
+        tx.safety_calls().note_echo(opened)?;
         return Ok(None);
     }
     let shown = matches!(opened.content, Content::Chat { .. }) && !tx.safety_calls().is_needless(opened)?;

@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use swarmpost_base::PublicKey;
-use swarmpost_envelope::Address;
+use swarmpost_envelope::{Address, Content, Opened};
 use swarmpost_group::EventKind;
 
 use super::heard::Heard;
-use super::{Call, SafetyCalls, Step};
+use super::{Call, Label, SafetyCalls, Step};
 use crate::Result;
 use crate::social::GROUP_MEMBERS_MAX;
 use crate::table::{Kind, Table};
@@ -22,6 +22,8 @@ struct Outset {
     record: u32,
     /// Whether the record still named all who had gone since, when this device read the order.
     is_known: bool,
+    /// Whether this device wrote the order, and has yet to see under which record it left.
+    awaits_echo: bool,
 }
 
 /// Some people, without the caller.
@@ -35,10 +37,29 @@ pub(super) struct People {
 impl SafetyCalls<'_> {
     /// Hears of a call's first post, which was written under that `record` of its group, or else under this device's.
     pub(super) fn note_outset(self, call: &Call, record: Option<u32>) -> Result<()> {
+        let awaits_echo = record.is_none();
         let record = record.map_or_else(|| self.record_number(&call.group), Ok)?;
         let gone = self.gone_since(call, record)?;
-        OUTSETS.put(self.0, &call.id.0, &Outset { record, is_known: !gone.lacks_some })?;
+        OUTSETS.put(self.0, &call.id.0, &Outset { record, is_known: !gone.lacks_some, awaits_echo })?;
         self.note_called(call, gone.named)
+    }
+
+    /// Hears that a post of this device's has been met in its group's mailbox. Whoever had gone before an order left was
+    /// never called, though the device may not have known that when it was written.
+    pub(crate) fn note_echo(self, post: &Opened) -> Result<()> {
+        let (tx, Content::Chat { message, .. }) = (self.0, &post.content) else { return Ok(()) };
+        let label = Label::parse(message.label.as_deref(), post.stamp.written_at);
+        let Some(Label { id, is_first: true, .. }) = label else { return Ok(()) };
+        let outset = OUTSETS.get(tx, &id.0)?.filter(|outset| outset.awaits_echo);
+        let Some((call, outset)) = self.get((post.from, id))?.zip(outset) else { return Ok(()) };
+        let record = post.record.max(outset.record);
+        OUTSETS.put(tx, &id.0, &Outset { record, awaits_echo: false, ..outset })?;
+        if record == outset.record {
+            return Ok(());
+        }
+        let called = &self.members(&call)?.named | &self.gone_since(&call, record)?.named;
+        let gone = self.gone_since(&call, outset.record)?.named;
+        gone.difference(&called).try_for_each(|person| self.note_uncalled(id, *person))
     }
 
     pub(super) fn note_called(self, call: &Call, people: BTreeSet<Address>) -> Result<()> {

@@ -176,6 +176,11 @@ impl SafetyCalls<'_> {
         HEARD.within(tx, &id.0).put(tx, person.as_bytes(), &new).map(|()| new.has_asked())
     }
 
+    pub(super) fn note_uncalled(self, id: CallId, person: Address) -> Result<()> {
+        let (table, heard) = (HEARD.within(self.0, &id.0), self.heard_from(id, person)?);
+        if heard.replies.is_empty() { table.remove(self.0, person.as_bytes()) } else { Ok(()) }
+    }
+
     pub(super) fn heard(self, id: CallId) -> Result<Vec<Heard>> {
         HEARD.within(self.0, &id.0).all(self.0)
     }

@@ -145,6 +145,8 @@ impl Tx<'_> {
     ) -> Result<bool> {
         let is_gone = match (self.what_stands(conversation, record)?, &record.body) {
             (Stands::Whole, _) => false,
+            // An earlier order is part of a call's record, and its line says that it no longer stands.
+            _ if self.safety_calls().is_past(record)? => false,
             (
                 Stands::FileOnly,
                 Body::Chat { file_name: Some(name), .. } | Body::FileDeleted { file_name: Some(name), .. },
