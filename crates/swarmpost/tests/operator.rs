@@ -5,6 +5,7 @@ mod operator {
     mod chores;
     mod exclusions;
     mod facts;
+    mod guards;
     mod mistakes;
     mod moving;
     mod restores;

@@ -12,7 +12,7 @@ use swarmpost_wire::deposits::{Deposit, Deposits};
 use swarmpost_wire::report::{Call, Reached, decode_call, encode_call};
 
 pub use crate::changes::{Change, ChangeLog};
-pub use crate::site_status::SiteStatus;
+pub use crate::site_status::{SiteStatus, Stoppage};
 pub use crate::status::{
     CopyStatus, Move, NodeStatus, Outlook, RelayShortage, ShardStatus, Status, SwarmStatus, some,
 };

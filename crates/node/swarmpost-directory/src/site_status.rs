@@ -30,6 +30,19 @@ pub struct SiteStatus {
     pub sole_duties: Vec<Duty>,
     /// Whether the directory has no majority elsewhere.
     pub stops_directory: bool,
+    /// The fields above count a node that is only away, so that a restart changes none of them. This does not.
+    pub as_things_stand: Stoppage,
+}
+
+/// What could not go on without a site.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Stoppage {
+    /// The swarms with no majority elsewhere.
+    pub stops: BTreeSet<SwarmId>,
+    /// The duties that no relay elsewhere has.
+    pub sole_duties: Vec<Duty>,
+    /// Whether the directory has no majority elsewhere.
+    pub stops_directory: bool,
 }
 
 impl Status {
@@ -39,7 +52,7 @@ impl Status {
     }
 }
 
-/// A node that is only away counts, so that a restart changes nothing here. A relay that has never started does not.
+/// A relay that has never started does not count.
 pub(crate) fn all(status: &Status, Network { map, roster, .. }: &Network, fleet: &Fleet) -> Vec<SiteStatus> {
     let mut sites = BTreeMap::<SiteId, SiteStatus>::new();
     let mut living = BTreeMap::new();
@@ -55,6 +68,12 @@ pub(crate) fn all(status: &Status, Network { map, roster, .. }: &Network, fleet:
             .filter(|home| (**home == Some(site)) == is_inside)
             .count()
     };
+    let works = |node: &NodeId| {
+        status
+            .node(*node)
+            .is_some_and(|node| node.up && (node.duty.is_none() || node.ready && !node.undiallable))
+    };
+    let working = |nodes: &[NodeId]| Vec::from_iter(nodes.iter().copied().filter(works));
     let storing: BTreeSet<_> =
         roster.with_role(NodeRole::Storage).filter_map(|(node, _)| *living.get(&node)?).collect();
     let is_joint = |shard: ShardId| {
@@ -64,10 +83,13 @@ pub(crate) fn all(status: &Status, Network { map, roster, .. }: &Network, fleet:
         // A report does not say which voter is in which half.
         let voters =
             if is_joint(shard.shard) { &roster.shards[shard.shard.0 as usize].target } else { &shard.voters };
+        let voters_up = working(voters);
         for (&id, site) in &mut sites {
             let (inside, outside) = (count(voters, id, true), count(voters, id, false));
             site.crowds.extend((inside > members_per_site_max(storing.len())).then_some(shard.swarm));
             site.stops.extend((inside > 0 && outside <= voters.len() / 2).then_some(shard.swarm));
+            let is_needed = inside > 0 && count(&voters_up, id, false) <= voters.len() / 2;
+            site.as_things_stand.stops.extend(is_needed.then_some(shard.swarm));
             site.loses
                 .extend((inside > 0 && outside + voters.len() / 2 < voters.len()).then_some(shard.swarm));
         }
@@ -86,6 +108,11 @@ pub(crate) fn all(status: &Status, Network { map, roster, .. }: &Network, fleet:
         };
         site.sole_duties = Duty::ALL.into_iter().filter(|&duty| leaves_at_most(&relays(duty), 0)).collect();
         site.stops_directory = leaves_at_most(&status.signers, status.signers.len() / 2);
+        let leaves_working =
+            |nodes: &[NodeId], most| count(nodes, id, true) > 0 && count(&working(nodes), id, false) <= most;
+        let now = &mut site.as_things_stand;
+        now.sole_duties = Duty::ALL.into_iter().filter(|&duty| leaves_working(&relays(duty), 0)).collect();
+        now.stops_directory = leaves_working(&status.signers, status.signers.len() / 2);
         (site.name, site.slow) = (roster.site_name(id), roster.is_slow(id));
         site.round_trip = round_trips.get(&id).copied().filter(|round_trip| *round_trip < Duration::MAX);
     }

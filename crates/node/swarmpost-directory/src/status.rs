@@ -186,6 +186,8 @@ pub struct Move {
 pub struct RelayShortage {
     /// Whether some mail has no path at all. Otherwise one more failure would stop it.
     pub stops_mail: bool,
+    /// The duties that are short.
+    pub duties: Vec<Duty>,
     /// For the operator, such as "no host relaying as a middle".
     pub words: String,
 }
@@ -281,10 +283,16 @@ impl Status {
         // The smallest network has two hosts for each duty, and must be able to restart one.
         let is_short =
             |&(duty, working): &(Duty, usize)| working == 0 || working == 1 && hosts(duty, false) > 2;
-        let short = Duty::ALL.map(|duty| (duty, hosts(duty, true))).into_iter().filter(is_short);
-        short.min_by_key(|&(_, working)| working).map(|(duty, working)| RelayShortage {
-            stops_mail: working == 0,
-            words: format!("{} host relaying as a {duty}", if working == 0 { "no" } else { "only 1" }),
+        let mut short =
+            Vec::from_iter(Duty::ALL.map(|duty| (duty, hosts(duty, true))).into_iter().filter(is_short));
+        short.sort_by_key(|&(_, working)| working);
+        let words = |&(duty, working): &(Duty, usize)| {
+            format!("{} host relaying as a {duty}", if working == 0 { "no" } else { "only 1" })
+        };
+        Some(RelayShortage {
+            stops_mail: short.first()?.1 == 0,
+            duties: short.iter().map(|&(duty, _)| duty).collect(),
+            words: Vec::from_iter(short.iter().map(words)).join(", and "),
         })
     }
 

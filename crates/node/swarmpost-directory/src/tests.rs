@@ -19,8 +19,10 @@ use crate::{fleet::Fleet, state::State, steward::Steward, survey};
 
 mod departures;
 mod disks;
+mod growth;
 mod listing;
 mod losses;
+mod outages;
 mod outlook;
 mod sites;
 mod warrants;

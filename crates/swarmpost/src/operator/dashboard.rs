@@ -1,39 +1,52 @@
 //! The page that `network monitor` serves: sites, swarms, room and repairs on one screen.
 
+use jiff::Timestamp;
 use maud::{DOCTYPE, Html, html};
 use swarmpost_directory::admin::{NodeStatus, Status};
 use swarmpost_map::{NodeRole, NodeState};
 
 use super::findings::{Finding, Findings, Verdict};
 use super::swarms::{self, Swarm};
-use super::{sites, words};
+use super::{nodes, sites, words};
 
 const STOPPED_SHOWN_MAX: usize = 20;
 
-/// `None` while the directory does not answer.
-pub fn page(seen: Option<(&Status, &Findings)>) -> String {
-    let verdict = seen.map_or("No answer from the directory".to_owned(), |(_, Findings(findings))| {
-        format!("{:?}", findings.first().map_or(Verdict::Healthy, |worst| worst.verdict))
-    });
+pub fn page(status: &Status, Findings(findings): &Findings, seen_at: Timestamp) -> String {
+    let verdict = format!("{:?}", findings.first().map_or(Verdict::Healthy, |worst| worst.verdict));
+    let body = html! {
+        h1 class=(verdict.to_lowercase()) { (verdict) }
+        p { "As of " (seen_at.strftime("%F %T UTC")) ". A fault can take several seconds to show." }
+        (faults(status, findings))
+        (stopped_nodes(status))
+        (site_table(status))
+        (swarm_tiles(status))
+        (repairs(status))
+    };
+    framed(&verdict, body)
+}
+
+/// For when none of the `directory`'s nodes answers.
+pub fn blind_page(directory: impl Iterator<Item = String>) -> String {
+    let title = "No answer from the directory";
+    let body = html! {
+        h1.failing { (title) }
+        p { "Whether mail moves is unknown, since other nodes may be down too. To find out, send a message from a worker's device." }
+        p { "Start the directory's nodes, and open their ports to this machine:" }
+        ul { @for node in directory { li { (node) } } }
+    };
+    framed(title, body)
+}
+
+fn framed(title: &str, body: Html) -> String {
     let page = html! {
         (DOCTYPE)
         html lang="en" {
             meta charset="utf-8";
             meta name="viewport" content="width=device-width";
             meta http-equiv="refresh" content="5";
-            title { "Swarmpost: " (verdict) }
+            title { "Swarmpost: " (title) }
             style { (Html::from_already_escaped_const(include_str!("dashboard.css"))) }
-            @if let Some((status, Findings(findings))) = seen {
-                h1 class=(verdict.to_lowercase()) { (verdict) }
-                (faults(status, findings))
-                (stopped_nodes(status))
-                (site_table(status))
-                (swarm_tiles(status))
-                (repairs(status))
-            } @else {
-                h1.failing { (verdict) }
-                p { "Start the directory's nodes, and open their ports to this machine. Mail flows without them." }
-            }
+            (body)
         }
     };
     page.into_string()
@@ -76,7 +89,7 @@ fn stopped_nodes(status: &Status) -> Html {
                         td { (node.node) }
                         td { (node.host) }
                         td { (node.duty.map_or(node.role.to_string(), |duty| duty.to_string())) }
-                        td { (words::time(node.silent_for)) }
+                        td { (nodes::silence(status, node).unwrap_or_else(|| "unknown".to_owned())) }
                         td { @if node.state == NodeState::Lost { "start it, or retire it" } @else { "start it, or declare it lost" } }
                     }
                 }

@@ -218,7 +218,11 @@ impl Findings {
         }
         if let Some(shortage) = status.relay_shortage(&[]) {
             let verdict = if shortage.stops_mail { Verdict::Failing } else { Verdict::Degraded };
-            self.add(verdict, Kind::Relays, shortage.words).on(out_of(status, NodeRole::Relay));
+            let short = status
+                .nodes
+                .iter()
+                .filter(|node| node.duty.is_some_and(|duty| shortage.duties.contains(&duty)));
+            self.add(verdict, Kind::Relays, shortage.words).on(nodes::worst(short, |node| !node.ready));
         }
         let relays = |duty| {
             status.nodes.iter().filter(move |node| node.duty == Some(duty) && node.state == NodeState::Active)
@@ -428,8 +432,12 @@ impl Findings {
             name(node, lost(node) && node.shards_held == 0)
         });
         list(Healthy, Kind::Away, "away", &|node| {
-            (!node.up && !lost(node) && node.disk_failure.is_none())
-                .then(|| format!("{} ({})", node.node, words::time(node.silent_for)))
+            (!node.up && !lost(node) && node.disk_failure.is_none()).then(|| {
+                match nodes::silence(status, node) {
+                    Some(time) => format!("{} ({time})", node.node),
+                    None => node.node.to_string(),
+                }
+            })
         });
         list(Healthy, Kind::NotReady, "not ready", &|node| {
             name(node, status.founded && node.up && !node.ready)

@@ -74,16 +74,16 @@ fn map_at(session: &Session, path: &Path) -> io::Result<Option<Network>> {
 /// A folder that cannot be read or written says so, and has less to go by.
 pub async fn is_seen(session: &mut Session, status: &Status) -> anyhow::Result<bool> {
     let Some(network) = informed_network(session, status).await? else { return Ok(false) };
-    is_seen_in(session, status, network).await
+    is_seen_in(session, status, &network).await
 }
 
 /// Adds that, and any loss that a sender has proved or claims.
 pub async fn add_findings(
     session: &mut Session,
     status: &Status,
+    network: &Network,
     findings: &mut Findings,
 ) -> anyhow::Result<()> {
-    let Some(network) = informed_network(session, status).await? else { return Ok(()) };
     if network.awaits_hand_over() {
         findings.doubt_retirement(status);
     }
@@ -112,11 +112,12 @@ pub async fn add_findings(
     Ok(())
 }
 
-async fn informed_network(session: &mut Session, status: &Status) -> anyhow::Result<Option<Network>> {
+/// The newest map, unless the directory cannot yet be sure of it.
+pub async fn informed_network(session: &mut Session, status: &Status) -> anyhow::Result<Option<Network>> {
     if is_informed(status) { session.network().await.map(Some) } else { Ok(None) }
 }
 
-async fn is_seen_in(session: &mut Session, status: &Status, network: Network) -> anyhow::Result<bool> {
+async fn is_seen_in(session: &mut Session, status: &Status, network: &Network) -> anyhow::Result<bool> {
     let seen = read(session, VERSION_FILE).unwrap_or(0);
     let (maps, last_map) = (known_maps(session)?, read_map(session));
     let highest = maps.iter().map(|map| map.version).fold(seen, u64::max);

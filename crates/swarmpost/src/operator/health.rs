@@ -6,11 +6,11 @@ use std::time::{Duration, Instant};
 use serde_json::json;
 use swarmpost_directory::admin::Status;
 use swarmpost_local::Operator;
-use swarmpost_map::{NodeRole, NodeState};
+use swarmpost_map::{Network, NodeRole, NodeState};
 
 use super::findings::{Findings, Verdict};
 use super::session::Session;
-use super::{deposits, going_back, overview, words};
+use super::{deposits, going_back, guards, overview, words};
 use crate::{exit::Exit, output::Output};
 
 const LOOK_GAP: Duration = Duration::from_millis(250);
@@ -44,7 +44,7 @@ pub async fn status(mut session: Session, wait: Option<Duration>, output: Output
         }
         status = look(&mut session, true).await?;
     }
-    let mut findings = findings(&mut session, &status).await?;
+    let mut findings = all_findings(&mut session, &status).await?;
     let unfinished = deposits::add_findings(&mut session, &mut findings).await;
     let Findings(findings) = findings;
     let verdict = findings.first().map_or(Verdict::Healthy, |worst| worst.verdict);
@@ -97,6 +97,25 @@ pub async fn status(mut session: Session, wait: Option<Duration>, output: Output
 
 /// All that `status` and the operator's folder show, apart from the sign-outs.
 pub async fn findings(session: &mut Session, status: &Status) -> anyhow::Result<Findings> {
+    let network = going_back::informed_network(session, status).await?;
+    findings_by(session, status, network.as_ref()).await
+}
+
+/// Those, and whether workers can get in. A restart must not wait for that, since it may be what mends an address.
+pub async fn all_findings(session: &mut Session, status: &Status) -> anyhow::Result<Findings> {
+    let network = going_back::informed_network(session, status).await?;
+    let mut findings = findings_by(session, status, network.as_ref()).await?;
+    if let Some(network) = network {
+        guards::add_findings(status, &network.map, &mut findings).await;
+    }
+    Ok(findings)
+}
+
+async fn findings_by(
+    session: &mut Session,
+    status: &Status,
+    network: Option<&Network>,
+) -> anyhow::Result<Findings> {
     let overloaded = overview::overloaded(session, status).await?;
     let mut findings = Findings::of(status).with_overloaded(&overloaded);
     if Operator::read_key(&session.folder).is_ok_and(|key| key.public() != session.operator.key.public())
@@ -107,7 +126,9 @@ pub async fn findings(session: &mut Session, status: &Status) -> anyhow::Result<
     let rulings = session.facts.rulings();
     let evicted = status.nodes.iter().filter(|node| rulings.evicts(node.key, node.node, &node.host));
     findings.add_evicted(evicted.map(|node| node.node).collect());
-    going_back::add_findings(session, status, &mut findings).await?;
+    if let Some(network) = network {
+        going_back::add_findings(session, status, network, &mut findings).await?;
+    }
     Ok(findings)
 }
 

@@ -12,6 +12,7 @@ mod facts;
 mod findings;
 mod fleet;
 mod going_back;
+mod guards;
 mod health;
 mod key;
 mod log;

@@ -11,12 +11,13 @@ use std::time::Duration;
 use anyhow::Context;
 use axum::http::{StatusCode, header::CONTENT_TYPE};
 use axum::{Json, Router, response::Html, routing::get};
+use jiff::Timestamp;
 use serde_json::{Value, json};
 use swarmpost_base::{NodeId, SigningKey, system_random};
 use swarmpost_directory::admin::Status;
 use swarmpost_facts::Setting;
 use swarmpost_local::Operator;
-use swarmpost_map::NodeState;
+use swarmpost_map::{NodeRole, NodeState};
 use swarmpost_node::files::{self, NETWORK_FILE};
 use swarmpost_node::metrics::{self, Page};
 use tokio::net::TcpListener;
@@ -24,7 +25,7 @@ use tokio::sync::watch;
 
 use super::findings::{Findings, Verdict};
 use super::session::{MONITOR_KEY_FILE, Session};
-use super::{dashboard, going_back, overview, swarms};
+use super::{dashboard, going_back, health, overview, remedies::Kind, swarms};
 use crate::{exit::Exit, output::Output};
 
 /// The last list of targets. Prometheus keeps its own only in memory, and with none would miss that every node is down.
@@ -38,6 +39,8 @@ const PAGE_WAIT: Duration = Duration::from_secs(3);
 struct Pages {
     metrics: String,
     dashboard: String,
+    /// For when the directory does not answer.
+    blind_page: String,
     /// Who can ask the directory whether it is still there.
     operator: Option<Operator>,
     /// `None` until the directory has first answered this folder.
@@ -74,9 +77,12 @@ pub async fn run(mut session: Session, listen: SocketAddr, output: Output) -> an
     let listener = TcpListener::bind(listen).await.with_context(|| format!("cannot listen on {listen}"))?;
     let address = listener.local_addr()?;
     let (mut addresses, last_targets) = going_back::read(&session, TARGETS_FILE).unwrap_or_default();
+    let listed = session.operator.genesis.directory().into_iter().map(|contact| contact.address.to_string());
+    let blind_page = dashboard::blind_page(listed);
     let (pages, for_metrics) = watch::channel(Pages {
         metrics: metrics(None),
-        dashboard: dashboard::page(None),
+        dashboard: blind_page.clone(),
+        blind_page,
         operator: None,
         targets: last_targets,
     });
@@ -103,16 +109,10 @@ pub async fn run(mut session: Session, listen: SocketAddr, output: Output) -> an
     let mut is_blind = false;
     loop {
         session.try_to_merge().await;
-        match overview::glance(&mut session).await {
-            // To a new leader, running nodes look silent.
-            Ok(status) if status.listening => {}
-            Ok(status) => {
+        match look(&mut session).await {
+            Ok(None) => {}
+            Ok(Some((status, findings))) => {
                 is_blind = false;
-                let overloaded = overview::overloaded(&mut session, &status).await.unwrap_or_default();
-                let mut findings = Findings::of(&status).with_overloaded(&overloaded);
-                if let Err(error) = going_back::add_findings(&mut session, &status, &mut findings).await {
-                    session.note_once(format!("{error:#}"));
-                }
                 let targets = Some(targets(&status, &mut addresses));
                 if let Some(_lock) = going_back::lock(&session) {
                     going_back::write(&session, TARGETS_FILE, &(&addresses, &targets));
@@ -120,14 +120,15 @@ pub async fn run(mut session: Session, listen: SocketAddr, output: Output) -> an
                 let seen = Some((&status, &findings));
                 pages.send_replace(Pages {
                     metrics: metrics(seen),
-                    dashboard: dashboard::page(seen),
+                    dashboard: dashboard::page(&status, &findings, Timestamp::now()),
+                    blind_page: dashboard::blind_page(directory_in(&status)),
                     operator: Some(session.operator.clone()),
                     targets,
                 });
             }
             Err(error) => {
                 pages.send_modify(|pages| {
-                    (pages.metrics, pages.dashboard) = (metrics(None), dashboard::page(None))
+                    (pages.metrics, pages.dashboard) = (metrics(None), pages.blind_page.clone())
                 });
                 if !std::mem::replace(&mut is_blind, true) {
                     output.note(format!("{error:#}"));
@@ -138,13 +139,28 @@ pub async fn run(mut session: Session, listen: SocketAddr, output: Output) -> an
     }
 }
 
+/// `None` while the leader is new, since running nodes then look silent.
+async fn look(session: &mut Session) -> anyhow::Result<Option<(Status, Findings)>> {
+    let status = overview::glance(session).await?;
+    if status.listening {
+        return Ok(None);
+    }
+    let findings = health::all_findings(session, &status).await?;
+    Ok(Some((status, findings)))
+}
+
+fn directory_in(status: &Status) -> impl Iterator<Item = String> {
+    let directory = status.nodes.iter().filter(|node| node.role == NodeRole::Directory);
+    directory.map(|node| format!("{} on {} ({})", node.node, node.host, node.address))
+}
+
 /// A look that gets no answer takes long to fail, and the last verdict must not stand meanwhile.
 async fn present_page(pages: &watch::Receiver<Pages>) -> String {
     let operator = pages.borrow().operator.clone();
     let is_answered = async { operator?.reaches_directory().await.then_some(()) };
     match tokio::time::timeout(PAGE_WAIT, is_answered).await {
         Ok(Some(())) => pages.borrow().dashboard.clone(),
-        _ => dashboard::page(None),
+        _ => pages.borrow().blind_page.clone(),
     }
 }
 
@@ -176,7 +192,8 @@ fn metrics(status: Option<(&Status, &Findings)>) -> String {
     let kinds =
         findings.kinds(Verdict::Degraded).into_iter().map(|kind| (vec![("kind", kind.to_owned())], 1));
     gauge("network_degraded", [(Vec::new(), 0)].into_iter().chain(kinds).collect());
-    let relays_fail = findings.kinds(Verdict::Failing).contains("relays");
+    let failing = findings.kinds(Verdict::Failing);
+    let relays_fail = [Kind::Relays, Kind::GuardsUnreached].iter().any(|kind| failing.contains(kind.name()));
     let swarms = swarms::all(status).into_iter().map(|(id, swarm)| {
         let all_are_out = relays_fail || swarm.is_undiallable(status);
         (

@@ -111,13 +111,19 @@ impl Selection {
     }
 }
 
+/// How long a node has not been up. Only a leader has been listening.
+pub fn silence(status: &Status, node: &NodeStatus) -> Option<String> {
+    (!status.leaderless).then(|| words::time(node.silent_for))
+}
+
 /// A few words on how a node stands.
-pub fn condition(node: &NodeStatus) -> String {
+pub fn condition(status: &Status, node: &NodeStatus) -> String {
+    let lasting = silence(status, node).map(|time| format!(" for {time}")).unwrap_or_default();
     let presence = match (node.up, node.ready) {
         (true, true) => "ready".to_owned(),
         (true, false) => "not ready".to_owned(),
-        _ if node.disk_failure.is_some() => format!("disk failing for {}", words::time(node.silent_for)),
-        (false, _) => format!("silent for {}", words::time(node.silent_for)),
+        _ if node.disk_failure.is_some() => format!("disk failing{lasting}"),
+        (false, _) => format!("silent{lasting}"),
     };
     match node.state {
         NodeState::Active => presence,
@@ -137,7 +143,7 @@ pub fn worst<'a>(
     nodes.filter(|node| Some(rank(node)) == highest).map(|node| node.node).collect()
 }
 
-pub fn line(node: &NodeStatus) -> String {
+pub fn line(status: &Status, node: &NodeStatus) -> String {
     let swarm = node.swarm.map(|swarm| swarm.to_string()).unwrap_or_default();
     let address = node.address.to_string();
     format!(
@@ -145,7 +151,7 @@ pub fn line(node: &NodeStatus) -> String {
         node.node,
         node.role,
         node.host,
-        condition(node)
+        condition(status, node)
     )
 }
 
@@ -180,7 +186,10 @@ pub fn find(status: &Status, node: NodeId) -> anyhow::Result<&NodeStatus> {
 
 pub async fn list(mut session: Session, output: Output) -> anyhow::Result<()> {
     let status = overview::status(&mut session).await?;
-    status.nodes.iter().try_for_each(|node| output.result("node", &fields(&status, node), line(node)))
+    status
+        .nodes
+        .iter()
+        .try_for_each(|node| output.result("node", &fields(&status, node), line(&status, node)))
 }
 
 pub async fn show(mut session: Session, node: NodeId, output: Output) -> anyhow::Result<()> {
@@ -189,7 +198,7 @@ pub async fn show(mut session: Session, node: NodeId, output: Output) -> anyhow:
     let mut rows = vec![
         ("node", format!("{node}, {} on {}", shown.role, shown.host)),
         ("address", shown.address.to_string()),
-        ("condition", condition(shown)),
+        ("condition", condition(&status, shown)),
     ];
     rows.extend(status.site_of(node).map(|site| ("site", site.to_owned())));
     rows.extend(shown.release.clone().map(|release| ("release", release)));

@@ -44,7 +44,7 @@ pub async fn check_room(
     let first = session.operator.genesis.policy.retention;
     let ended = ended_retentions(first, &session.facts.rulings().retentions(), facts::now());
     // The disks have just held that much, and may not yet have deleted what the shorter one lets go.
-    if ended.iter().any(|&(retention, ago)| retention >= wanted && ago < DAY) {
+    if has_just_held(&ended, wanted) {
         return Ok(());
     }
     let status = session.persist(Exit::Unreachable, async |operator| operator.status().await).await?;
@@ -108,6 +108,14 @@ fn span_held(ended: &[(Duration, Duration)]) -> Option<Duration> {
     ended.iter().map(|&(retention, ago)| retention.saturating_add(ago)).min()
 }
 
+/// Whether the stored mail went back as far as `wanted` within the last day.
+fn has_just_held(ended: &[(Duration, Duration)], wanted: Duration) -> bool {
+    (0..ended.len()).filter(|&place| ended[place].1 < DAY).any(|place| {
+        let since = ended[place].1;
+        span_held(&ended[..=place]).is_some_and(|by_now| by_now.saturating_sub(since) >= wanted)
+    })
+}
+
 fn rounded_down(time: Duration) -> Duration {
     let unit = if time >= DAY { DAY.as_secs() } else { 1 };
     Duration::from_secs(time.as_secs() / unit * unit)
@@ -116,6 +124,18 @@ fn rounded_down(time: Duration) -> Duration {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_brief_raise_does_not_show_that_the_disks_have_held_that_much() {
+        let on = |day: u32| WallTime(0) + DAY * day;
+        let has_held =
+            |changes: &[_], days| has_just_held(&ended_retentions(DAY * 14, changes, on(400)), DAY * days);
+        let brief = [(on(400), DAY * 300), (on(400), DAY * 7)];
+        assert!(has_held(&brief, 14) && !has_held(&brief, 250));
+        let long = [(on(200), DAY * 300), (on(400), DAY * 14)];
+        assert!(has_held(&long, 214) && !has_held(&long, 215));
+        assert!(!has_held(&[(on(398), DAY)], 14));
+    }
 
     #[test]
     fn mail_goes_back_only_as_far_as_every_earlier_retention_has_let_it() {

@@ -268,7 +268,7 @@ impl Session {
         let outcome = tokio::time::timeout(timeout, attempts).await;
         outcome.unwrap_or_else(|_| {
             Err(on_silence.because(format!(
-                "{trouble}. Mail does not depend on it, until most of a swarm reboots. If it has moved, run `swarmpost network find`."
+                "{trouble}. Mail does not depend on it, until most of a swarm reboots, but other nodes may be down too. If it has moved, run `swarmpost network find`."
             )))
         })
     }

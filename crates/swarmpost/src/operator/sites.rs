@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use serde_json::{Value, json};
-use swarmpost_directory::admin::{NodeStatus, SiteStatus, Status};
+use swarmpost_directory::admin::{NodeStatus, SiteStatus, Status, Stoppage};
 use swarmpost_facts::{Decision, site_decided_at};
 use swarmpost_map::{NodeRole, NodeState};
 
@@ -71,22 +71,23 @@ pub fn fields(status: &Status, site: &SiteStatus) -> Value {
         "stored_bytes": nodes.map(|node| node.stored_bytes).sum::<u64>(),
         "slow": site.slow,
         "round_trip_ms": site.round_trip.map(|time| time.as_millis()),
-        "would_stop_swarms": site.stops,
+        "would_stop_swarms": site.as_things_stand.stops,
         "would_lose_swarms": site.loses,
-        "would_stop_duties": site.sole_duties,
-        "would_stop_directory": site.stops_directory,
+        "would_stop_duties": site.as_things_stand.sole_duties,
+        "would_stop_directory": site.as_things_stand.stops_directory,
     })
 }
 
-/// What follows "its loss would".
+/// What follows "its loss would", with the nodes that are down now.
 pub fn consequence(site: &SiteStatus) -> String {
+    let Stoppage { stops, sole_duties, stops_directory } = &site.as_things_stand;
     let swarms = |verb, swarms: &BTreeSet<_>| {
         (!swarms.is_empty()).then(|| format!("{verb} {}", words::count(swarms.len(), "swarm")))
     };
     let mut all =
-        Vec::from_iter(swarms("lose mail in", &site.loses).into_iter().chain(swarms("stop", &site.stops)));
-    all.extend(site.sole_duties.iter().map(|duty| format!("leave no {duty}")));
-    all.extend(site.stops_directory.then(|| "stop the directory".to_owned()));
+        Vec::from_iter(swarms("lose mail in", &site.loses).into_iter().chain(swarms("stop", stops)));
+    all.extend(sole_duties.iter().map(|duty| format!("leave no {duty}")));
+    all.extend(stops_directory.then(|| "stop the directory".to_owned()));
     if all.is_empty() { "stop nothing".to_owned() } else { all.join(", ") }
 }
 
@@ -153,6 +154,17 @@ impl Findings {
         );
         list(avoidable, Kind::SiteStopsDirectory, "a site whose loss would stop the directory", &|site| {
             site.stops_directory.then(String::new)
+        });
+        // A restart must not make the status Degraded, so these two are notes.
+        let is_down = |site: &SiteStatus| !nodes_in(status, site).any(|node| node.up);
+        list(Healthy, Kind::SiteDown, "a site in which no node is up", &|site| {
+            (is_down(site) && nodes_in(status, site).any(|node| lives(&node))).then(String::new)
+        });
+        list(Healthy, Kind::SiteNeeded, "sites that cannot be spared while other nodes are away", &|site| {
+            let now = &site.as_things_stand;
+            let is_worse = (&now.stops, &now.sole_duties, now.stops_directory)
+                != (&site.stops, &site.sole_duties, site.stops_directory);
+            (is_worse && !is_down(site)).then(String::new)
         });
         list(Degraded, Kind::SlowSite, "slow or cut off, so leaders and paths avoid it", &|site| {
             let round_trip = site.round_trip.map(|time| format!(" ({} ms)", time.as_millis()));

@@ -135,7 +135,7 @@ pub async fn show(mut session: Session, id: SwarmId, output: Output) -> anyhow::
     let holders = swarm.shards.iter().flat_map(|shard| &shard.copies).map(|copy| copy.node);
     let members: BTreeSet<_> = holders.chain(swarm.members.iter().copied()).collect();
     for node in members.into_iter().filter_map(|node| status.node(node)) {
-        output.result("node", &nodes::fields(&status, node), format!("  {}", nodes::line(node)))?;
+        output.result("node", &nodes::fields(&status, node), format!("  {}", nodes::line(&status, node)))?;
     }
     swarm
         .shards

@@ -29,18 +29,32 @@ pub struct Layout {
 }
 
 impl Layout {
-    /// A layout for a network whose own has been lost: each swarm is the target of its first shard.
+    /// A layout for a network whose own has been lost: each swarm is the target of its first shard that is staying.
     ///
     /// In mid-move a node may be in two of them, which [`plan`] then puts right.
     pub(crate) fn nearest(network: &Network, swarms_formed: u32) -> Self {
         let mut layout = Self { swarms_formed, ..Self::default() };
+        let mut targets = BTreeMap::<SwarmId, Vec<&[NodeId]>>::new();
         for (placement, plan) in network.map.shards.iter().zip(&network.roster.shards) {
-            layout.swarms.entry(placement.swarm).or_insert_with(|| plan.target.clone());
+            targets.entry(placement.swarm).or_default().push(&plan.target);
             layout.shards.push(placement.swarm);
             layout.swarms_formed = layout.swarms_formed.max(placement.swarm.0);
         }
+        layout.swarms =
+            targets.iter().map(|(&swarm, targets)| (swarm, first_to_stay(targets).to_vec())).collect();
         layout
     }
+}
+
+/// A swarm gives away few shards at a time, and the lowest first, so the others' targets have mostly the same members.
+fn first_to_stay<'a>(targets: &[&'a [NodeId]]) -> &'a [NodeId] {
+    let mut counts = BTreeMap::<&[NodeId], usize>::new();
+    targets.iter().for_each(|&target| *counts.entry(target).or_default() += 1);
+    let commonest = *targets.iter().max_by_key(|target| counts[**target]).expect("a swarm has a shard");
+    let is_alike = |target: &&[NodeId]| {
+        target.iter().filter(|member| commonest.contains(member)).count() * 2 > target.len()
+    };
+    targets.iter().copied().find(is_alike).unwrap_or(commonest)
 }
 
 /// A storage node that is staying.

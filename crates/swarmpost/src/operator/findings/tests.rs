@@ -155,7 +155,7 @@ fn the_page_has_a_tile_for_each_swarm_and_keeps_what_nodes_say_as_text() {
     status.nodes[1].disk_failure = Some("<img src=x>".to_owned());
     status.nodes[5].up = false;
     status.shards[7].outlook = Outlook::Refusing;
-    let page = crate::operator::dashboard::page(Some((&status, &Findings::of(&status))));
+    let page = crate::operator::dashboard::page(&status, &Findings::of(&status), jiff::Timestamp::UNIX_EPOCH);
     let tiles = |class| page.matches(&format!("class=\"{class}\" title")).count();
     assert_eq!([tiles("healthy"), tiles("failing")], [299, 1]);
     assert!(page.contains("<td>n5</td><td>host-5</td><td>storage</td>"), "{page}");
@@ -173,7 +173,7 @@ fn the_page_gives_each_faults_hosts_and_what_to_do() {
     status.nodes[43..46].iter_mut().for_each(|node| node.up = false);
     (status.nodes[2001].up, status.nodes[2001].ready) = (false, false);
     status.signers.truncate(3);
-    let page = crate::operator::dashboard::page(Some((&status, &Findings::of(&status))));
+    let page = crate::operator::dashboard::page(&status, &Findings::of(&status), jiff::Timestamp::UNIX_EPOCH);
     let page = page.replace("<span class=\"host\">", "").replace("</span>", "").replace(" </td>", "</td>");
     for row in [
         "(0 B free)</td><td>host-3</td><td>Give the host more space",
@@ -230,4 +230,11 @@ fn a_full_fleet_with_everything_wrong_fits_one_screen() {
     let findings = found(&status);
     assert_eq!(findings[0].0, Verdict::Failing);
     assert!(findings.len() <= 22 && findings.iter().all(|(_, message)| message.len() < 240), "{findings:#?}");
+}
+
+#[test]
+fn a_silence_that_no_leader_has_timed_is_given_no_length() {
+    let mut status = Status { leaderless: true, ..full_fleet() };
+    status.nodes[1].up = false;
+    assert!(found(&status).contains(&(Verdict::Healthy, "away: n1".to_owned())));
 }
