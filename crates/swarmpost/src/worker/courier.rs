@@ -24,7 +24,7 @@ use crate::{exit::Exit, output::Output};
 
 pub const EXAMPLES: &str = "\
 Examples:
-  swarmpost courier pack /media/stick/out/1                          in camp, with no link
+  swarmpost courier pack /media/stick/out/1                          in camp, each worker with a number of their own
   swarmpost courier carry /media/stick/out/* --out /media/stick/in   the driver, in town
   swarmpost courier open /media/stick/in/1                           back in camp";
 
@@ -39,7 +39,7 @@ const TURN_WAIT: Duration = Duration::from_secs(30);
 pub enum CourierCommand {
     /// Write all that waits to be sent, and a request for your mail, to a file for the driver
     Pack {
-        /// The file. The driver sees its name. An earlier packed file there is replaced
+        /// The file. The driver sees its name. It replaces only a file that this device has packed
         file: PathBuf,
         /// The size of the file that comes back, whatever waits. Outgoing files may take as much again
         #[arg(long, value_name = "MIB", default_value_t = ask::MEBIBYTES_DEFAULT, value_parser = parse_size)]
@@ -82,11 +82,8 @@ fn parse_size(text: &str) -> Result<u32, String> {
 
 fn pack(session: &Session, path: &Path, mebibytes: u32) -> anyhow::Result<()> {
     let (client, name) = (session.offline()?, path.display());
-    if path.exists() && !read(path).is_ok_and(|earlier| earlier.is_empty() || is_packed_file(&earlier)) {
-        let why = format!(
-            "{name} is there already, and is no packed file. If the driver has brought it, open it and delete it. Or choose another name"
-        );
-        return Err(Exit::BadInput.because(why));
+    if path.exists() {
+        check_replaceable(&client, path)?;
     }
     let path = path.canonicalize().or_else(|_| std::path::absolute(path))?;
     let (folder, failure) = (path.parent().unwrap_or(&path), || format!("cannot write {name}"));
@@ -118,6 +115,19 @@ fn pack(session: &Session, path: &Path, mebibytes: u32) -> anyhow::Result<()> {
     }
     let fields = json!({ "bytes": packed.file.len(), "messages": messages, "answers": answers, "left": left, "needs_link": needs_link, "is_map_old": is_map_old });
     session.output.result("packed", &fields, text)
+}
+
+fn check_replaceable(client: &Handle, path: &Path) -> anyhow::Result<()> {
+    let why = match read(path).ok().filter(|earlier| earlier.is_empty() || is_packed_file(earlier)) {
+        None => {
+            "is no packed file. If the driver has brought it, open it and delete it. Or choose another name"
+        }
+        Some(earlier) if client.call(ask::CourierIsAnothers { file: earlier.clone().into() })? => {
+            "was packed on another device, or long ago. Choose another name, or delete it if it has been carried"
+        }
+        Some(_) => return Ok(()),
+    };
+    Err(Exit::BadInput.because(format!("{} is there already, and {why}", path.display())))
 }
 
 async fn open(session: &Session, path: &Path, downloads: Option<PathBuf>) -> anyhow::Result<()> {

@@ -58,6 +58,7 @@ fn carrying_goes_on_after_a_cut_and_bad_files_cost_only_themselves() {
     fs::write(&junk, "a spreadsheet").unwrap();
     amina.fails(&["courier", "pack", &junk], 2, "is no packed file");
     amina.ok(&["courier", "pack", &packed, "--size", "2"]);
+    driver.fails(&["courier", "pack", &packed], 2, "packed on another device");
     amina.fails(&["courier", "open", &packed], 2, "has not been carried yet");
     driver.fails(&["courier", "carry", &packed, "--out", &world.path("")], 2, "is in the way");
     driver.fails(

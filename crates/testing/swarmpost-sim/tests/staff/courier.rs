@@ -2,11 +2,13 @@
 
 mod changes;
 mod costs;
+mod damage;
 mod late;
 mod leaving;
 mod members;
 mod posts;
 mod room;
+mod twins;
 mod untold;
 mod weeks;
 

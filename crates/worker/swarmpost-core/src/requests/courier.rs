@@ -25,6 +25,11 @@ controls!(
         Ok(packed)
     }
 
+    /// Whether a `file` is one that another device has packed, so that a new one must not replace it.
+    fn CourierIsAnothers((core, now): (&mut Core, Now), file: Bytes) -> Result<bool> {
+        core.engine.is_anothers_file(now, &file)
+    }
+
     /// Takes in a file that has come back.
     fn CourierOpen((core, now): (&mut Core, Now), file: Bytes) -> Result<Opened> {
         core.engine.open_carried(now, &file)

@@ -4,7 +4,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use swarmpost_base::limits::PAYLOAD_BYTES_MAX;
+use swarmpost_base::limits::{PAYLOAD_BYTES_MAX, REPLY_FRAME_BYTES_MAX};
 use swarmpost_base::{NetworkId, codec};
 use swarmpost_mail::courier::{CourierError, FileName, Stage};
 use swarmpost_wire::LEVEL;
@@ -18,6 +18,9 @@ const VERSION: u8 = 1;
 const HEADER_BYTES_MAX: usize = 256;
 /// More than any worker's file asks for, so that a false one cannot fill a courier's disk.
 const REPLIES_BYTES_MAX: u64 = 128 << 20;
+
+/// The search for pieces after damage ends once it has hashed so many times the file's size in vain.
+const SEARCH_EFFORT: usize = 8;
 
 /// Neither file is ever larger.
 pub const COURIER_FILE_BYTES_MAX: u64 = 512 << 20;
@@ -68,6 +71,10 @@ pub(super) enum Piece {
         routes: u8,
     },
 }
+
+/// The first bytes of a [`Piece::Map`] and of a [`Piece::Answer`].
+const MAP_KIND: u8 = 1;
+const ANSWER_KIND: u8 = 2;
 
 /// What has come back.
 pub(super) struct CarriedFile {
@@ -124,11 +131,24 @@ impl CarriedFile {
         let Some((Some(Piece::Name(name)), mut rest)) = next(rest) else { return Err(CourierError::Damaged) };
         let mut file =
             Self { name, pieces: Vec::new(), intact_bytes: bytes.len() - rest.len(), intact_pieces: 0 };
-        while let Some((piece, after)) = next(rest) {
-            if piece.is_some() && file.intact_bytes == bytes.len() - rest.len() {
+        // A false file must not have the same bytes hashed over and over.
+        let mut effort = bytes.len().saturating_mul(SEARCH_EFFORT);
+        while !rest.is_empty() && effort > 0 {
+            let is_intact = file.intact_bytes == bytes.len() - rest.len();
+            let Some((piece, after)) = (is_intact || may_begin_piece(rest)).then(|| next(rest)).flatten()
+            else {
+                rest = &rest[1..];
+                continue;
+            };
+            let Some(piece) = piece else {
+                // Its length may be what is damaged, so the next piece may begin anywhere.
+                (effort, rest) = (effort.saturating_sub(rest.len() - after.len()), &rest[1..]);
+                continue;
+            };
+            if is_intact {
                 (file.intact_bytes, file.intact_pieces) = (bytes.len() - after.len(), file.intact_pieces + 1);
             }
-            file.pieces.extend(piece);
+            file.pieces.push(piece);
             rest = after;
         }
         Ok(file)
@@ -164,6 +184,23 @@ fn next<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Option<(Option<T>, &'a [u8])
     let (encoded, rest) = rest.split_at_checked(u32::from_le_bytes(*len) as usize)?;
     let (sum, rest) = rest.split_first_chunk()?;
     Some(((*sum == checksum(encoded)).then(|| codec::decode(encoded).ok()).flatten(), rest))
+}
+
+/// Whether `bytes` begin as a map or an answer does. Hardly any other place in a file does, and a checksum is dear.
+fn may_begin_piece(bytes: &[u8]) -> bool {
+    let Some((len, rest)) = bytes.split_first_chunk() else { return false };
+    let len = u32::from_le_bytes(*len) as usize;
+    match rest {
+        [MAP_KIND, rest @ ..] => codec::decode_prefix::<u32>(rest)
+            .is_ok_and(|(size, after)| len.checked_sub(1 + rest.len() - after.len()) == Some(size as usize)),
+        [ANSWER_KIND, rest @ ..] => {
+            codec::decode_prefix::<(u32, u8, u16)>(rest).is_ok_and(|((_, route, frames), _)| {
+                usize::from(route) < CARRIED_ROUTES_MAX
+                    && len <= (usize::from(frames) + 1) * (REPLY_FRAME_BYTES_MAX + 4)
+            })
+        }
+        _ => false,
+    }
 }
 
 fn checksum(bytes: &[u8]) -> [u8; 16] {

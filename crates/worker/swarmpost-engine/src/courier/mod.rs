@@ -61,6 +61,12 @@ impl Engine {
         })
     }
 
+    /// Whether `bytes` are a packed file that could still be carried, and is not one that this device can open.
+    pub fn is_anothers_file(&self, now: Now, bytes: &[u8]) -> Result<bool> {
+        let Ok(file) = PackedFile::read(bytes) else { return Ok(false) };
+        self.store.read(now.wall, |tx| tx.courier().has_packed(&file.name)).map(|is_own| !is_own)
+    }
+
     /// Takes in a file that has come back.
     pub fn open_carried(&mut self, now: Now, bytes: &[u8]) -> Result<Opened> {
         let file = CarriedFile::read(bytes)?;

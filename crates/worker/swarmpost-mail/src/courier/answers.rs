@@ -135,7 +135,8 @@ impl Courier<'_> {
             received: self.count_received(),
             unanswered: trip.errands.iter().flatten().filter(|asked| !asked.is_answered).count() as u64,
             has_more,
-            files_left: tx.downloading().wanted()?.len() as u64,
+            // A file is still wanted while its host unpacks it.
+            files_left: tx.downloading().wanted()?.iter().filter(|file| file.bytes_left > 0).count() as u64,
             is_repeat: false,
             is_damaged: false,
             is_map_new: false,

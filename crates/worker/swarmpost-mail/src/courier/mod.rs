@@ -231,7 +231,9 @@ impl Courier<'_> {
             self.plan_reads(map, &state, mebibytes, &mut plan)?;
         }
         plan.needs_link = self.count_needing_link()?;
-        plan.left = tx.db.outbox().count_new()?.saturating_sub(plan.messages + plan.needs_link);
+        // A browser that lacks its codecs cannot prepare a photo.
+        let unprepared = tx.unqueued()?.iter().filter(|it| it.problem.is_none()).count() as u64;
+        plan.left = tx.db.outbox().count_new()?.saturating_sub(plan.messages + plan.needs_link) + unprepared;
         Ok(plan)
     }
 
@@ -261,6 +263,11 @@ impl Courier<'_> {
     pub fn keys(self, name: &FileName) -> Result<Vec<Option<Vec<u8>>>> {
         let trip = TRIPS.get(self.0, name)?.ok_or(CourierError::NotOurs)?;
         Ok(trip.errands.into_iter().map(|asked| Some(asked?.keys)).collect())
+    }
+
+    /// Whether a file is one of this device's, and may still come back.
+    pub fn has_packed(self, name: &FileName) -> Result<bool> {
+        Ok(self.state()?.trips.contains(name))
     }
 
     /// When the device's map was last known to be the newest.

@@ -1,6 +1,6 @@
 //! What a trip leaves open must not be shown as settled.
 
-use swarmpost_client::social::Doubt;
+use swarmpost_client::social::{Doubt, Preparation};
 
 use super::*;
 
@@ -117,4 +117,25 @@ fn a_group_that_another_device_has_founded_holds_the_date_back_until_it_is_read(
     assert!(org.round_trip(amina, driver).delay.complete_to < saved_by);
     assert!(org.round_trip(amina, driver).delay.complete_to > saved_by);
     assert_eq!(org.heard(amina, "friends"), ["hello"]);
+}
+
+#[test]
+fn a_file_that_has_all_come_is_not_said_to_wait_while_its_host_unpacks_it() {
+    let (mut org, [amina, bosco, driver]) = Org::of(6094, 1);
+    let rows = (0..20_000).map(|_| format!("well,{}\n", org.world.random().random::<u16>()));
+    let table = Message { data: String::from_iter(rows).into(), ..file_of(&mut org.world, 0) };
+    org.jot(bosco, "Amina", table);
+    org.world.sync(&[bosco]);
+    org.world.with_engine(amina, |engine, _| engine.store().trials.take_over_all());
+    let packed = org.pack(amina, 2);
+    let carried = org.carry(driver, &[packed]);
+    assert_eq!(org.open(amina, &carried[0]).files_left, 0);
+}
+
+#[test]
+fn a_message_that_is_still_being_prepared_counts_as_left_out() {
+    let (mut org, [amina]) = Org::of(6194, 1);
+    let photo = file_of(&mut org.world, 1000);
+    org.world.command(amina, |tx| tx.keep_unqueued(&tx.look_up(TEAM)?, &photo, Preparation::Photo)).unwrap();
+    assert_eq!(org.world.request(amina, ask::CourierPack { mebibytes: Some(2) }).unwrap().left, 1);
 }
