@@ -14,6 +14,6 @@ Status: fixed
 
 **What was guessed wrong.** Ordering by the swarm's date would let an order that waited offline replace a later one. Dating an order before it leaves would hold it up whenever the caller's own swarm is down.
 
-**What is left.** Clocks still decide within a minute, by courier, and when a slow clock's later order is saved before the earlier one.
+**What is left.** Clocks still decide within a minute, by courier, and when the earlier order still waited for a link as the later was given on a wrong clock. If both clocks are fast, and the earlier order waits for longer than their error, it can be put on top.
 
 **Test.** `wrong_clocks`, for fast and slow clocks, orders that wait, new calls and closings.

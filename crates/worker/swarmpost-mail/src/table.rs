@@ -80,6 +80,7 @@ pub(crate) enum Kind {
     RevisionsPutBy,
     RevisionBlock,
     FirstOfRevision,
+    LastSafeTurn,
 }
 
 impl<T: Serialize + DeserializeOwned> Table<T> {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use rand::RngExt;
 use swarmpost_base::NodeId;
 use swarmpost_client::social::testing::{backup_of, take_backup};
-use swarmpost_client::social::{Answer, AnswerState, Safety, Wording};
+use swarmpost_client::social::{Answer, AnswerState, Position, Safety, Wording};
 use swarmpost_directory::admin::Request as Order;
 use swarmpost_map::{NodeRole, Policy};
 
@@ -265,4 +265,40 @@ fn what_a_removed_poster_saves_at_a_cut_off_site_is_not_shown_when_the_site_hand
     (0..2).for_each(|_| org.visit(member));
     let shown = ["Roll call: Stay indoors", "Roll call, corrected: Come to the bridge"];
     assert_eq!(shown.map(|text| org.line(member, org.key(member, TEAM), text).is_some()), [true, false]);
+}
+
+#[test]
+fn a_lost_order_goes_again_although_a_correction_of_it_waited_and_was_cancelled() {
+    let (mut org, [caller, member]) = Org::of(6371, 1);
+    org.call_as_poster(caller, NORTH);
+    org.world.run(Duration::from_secs(5));
+    org.world.burn_swarm(swarmpost_base::ShardId(0));
+    org.world.command(caller, |tx| tx.safety_calls().correct(1, SOUTH)).unwrap();
+    // Its group's record is lost, so nothing can leave.
+    org.world.set_online(caller, true);
+    org.world.run(Duration::from_secs(20));
+    org.world.set_online(caller, false);
+    let row = org.calls(caller)[0].row.unwrap();
+    assert!(!org.world.command(caller, |tx| tx.cancel_unsent(row)).unwrap());
+    org.vouch();
+    [caller, caller, member].into_iter().for_each(|worker| org.visit(worker));
+    assert_eq!(org.open_orders(member), [NORTH]);
+}
+
+#[test]
+fn a_lost_call_for_help_comes_back_with_the_position_that_its_last_words_lacked() {
+    let (mut org, [amina]) = Org::of(6372, 1);
+    org.call_roll();
+    org.visit(amina);
+    let at = |latitude| Answer { position: Some(Position { latitude, longitude: 29.0 }), ..help("") };
+    for (answers, recalled) in [
+        (vec![at(1.0), Answer::default(), help("Flat tyre")], vec![]),
+        (vec![at(2.0), help("Two hurt")], vec![at(2.0)]),
+    ] {
+        answers.iter().for_each(|answer| org.say(amina, 1, answer));
+        org.lose_all_mail();
+        org.visit(amina);
+        let entry = org.board_on(org.registrar).people.remove(0);
+        assert_eq!((&entry.note, entry.earlier), (&answers[answers.len() - 1].note, recalled));
+    }
 }

@@ -33,9 +33,9 @@ fn play(errors: [i64; 2], deeds: [Deed; 2], is_first_sent_late: bool, has_heard:
     let (mut org, [member]) = Org::of(6050, 1);
     let laptop = org.registrar;
     let phone = link(&mut org, laptop).unwrap();
+    [laptop, phone].into_iter().zip(errors).for_each(|(device, by)| org.skew(device, by));
     org.call_roll();
     [phone, laptop].into_iter().for_each(|device| org.visit(device));
-    [laptop, phone].into_iter().zip(errors).for_each(|(device, by)| org.skew(device, by));
     org.give_order(laptop, deeds[0], "first");
     if !is_first_sent_late {
         org.visit(laptop);
@@ -63,8 +63,8 @@ fn the_later_correction_stands_whichever_clock_is_wrong() {
 }
 
 #[test]
-fn a_correction_that_waited_on_a_device_with_a_fast_clock_gives_way_to_a_later_one() {
-    for errors in [[HOUR, 0], [2 * HOUR, HOUR], [0, 0]] {
+fn a_correction_that_waited_gives_way_to_a_later_one_if_its_clock_is_fast_or_both_are_alike() {
+    for errors in [[HOUR, 0], [0, 0], [-HOUR, -HOUR], [HOUR, HOUR]] {
         assert_eq!(play(errors, [Deed::Correct; 2], true, false), ["second"], "clocks {errors:?}");
     }
 }
@@ -78,5 +78,24 @@ fn new_calls_and_closings_are_ordered_in_the_same_way() {
             let open = play([HOUR, 0], deeds, is_first_sent_late, false);
             assert_eq!(open, expected, "{deeds:?}, late: {is_first_sent_late}");
         }
+    }
+}
+
+#[test]
+fn two_clocks_that_are_wrong_alike_keep_the_order_of_corrections_that_both_waited() {
+    for (error, is_later_sent_first) in [(HOUR, false), (HOUR, true), (-HOUR, false), (-HOUR, true)] {
+        let (mut org, [member]) = Org::of(6370, 1);
+        let laptop = org.registrar;
+        let mut devices = [laptop, link(&mut org, laptop).unwrap()];
+        devices.into_iter().for_each(|device| org.skew(device, error));
+        org.call_roll();
+        for (device, words) in devices.into_iter().zip(["first", "second"]) {
+            org.visit(device);
+            org.give_order(device, Deed::Correct, words);
+            org.world.run(Duration::from_secs(90));
+        }
+        devices.rotate_left(usize::from(is_later_sent_first));
+        devices.iter().cycle().take(5).for_each(|device| org.visit(*device));
+        assert_eq!(org.open_orders(member), ["second"], "error {error}, later first: {is_later_sent_first}");
     }
 }

@@ -44,13 +44,33 @@ impl Rival<'_> {
         self.post.as_ref().filter(|post| !post.outgoing)?.saved_at
     }
 
-    /// When its words were first given, as far as can be told. It may only repeat one of the `others`.
-    fn given_at(&self, others: &[Self]) -> Option<WallTime> {
-        let words = |it: &Self| it.post.as_ref().map(|post| words_of(&post.message.text).to_owned());
-        let at = |it: &Self| Some(it.saved_at()?.min(it.version.time()));
-        let same = others.iter().filter(|it| it.call.id == self.call.id && words(it) == words(self));
-        Some(same.filter_map(at).fold(at(self)?, WallTime::min))
+    /// When its device says that it gave these words, unless that is after they were saved. It may only repeat one of
+    /// the `others`, which then says.
+    fn claimed_at(&self, others: &[Self]) -> Option<WallTime> {
+        let claim = |it: &Self| {
+            // A version may only follow a fast clock's, and a post may be only a reminder.
+            let at = it.version.time().min(it.post.as_ref()?.stamp.written_at);
+            (!is_ahead(at, it.saved_at()?)).then_some(at)
+        };
+        self.same_among(others).filter_map(claim).min()
     }
+
+    /// When its words were first saved. Whatever its device's clock, they were given no later.
+    fn first_saved_at(&self, others: &[Self]) -> Option<WallTime> {
+        self.same_among(others).filter_map(Self::saved_at).min()
+    }
+
+    fn same_among<'a>(&'a self, all: &'a [Self]) -> impl Iterator<Item = &'a Self> {
+        all.iter().filter(move |it| it.call.id == self.call.id && it.words() == self.words())
+    }
+
+    fn words(&self) -> Option<&str> {
+        self.post.as_ref().map(|post| words_of(&post.message.text))
+    }
+}
+
+fn is_ahead(claimed: WallTime, saved: WallTime) -> bool {
+    claimed > saved && differ(claimed, saved)
 }
 
 impl SafetyCalls<'_> {
@@ -129,16 +149,16 @@ impl SafetyCalls<'_> {
         let is_misdated = differ(own.at, own.version.time());
         // One that was saved after this device connected may have been given in knowledge of its own.
         let wins_by_its_clock = |rival: &Rival| {
-            let Some((saved_at, given_at)) = rival.saved_at().zip(rival.given_at(&rivals)) else {
-                return false;
-            };
-            let is_ahead = rival.version.time() > saved_at && differ(rival.version.time(), saved_at);
-            (is_misdated || is_ahead) && saved_at < dated_at && given_at < own.at
+            rival.saved_at().is_some_and(|saved_at| {
+                (is_misdated || is_ahead(rival.version.time(), saved_at))
+                    && saved_at < dated_at
+                    && rival.first_saved_at(&rivals) < Some(own.at)
+            })
         };
         let (below, above) = rivals.split_at(rivals.partition_point(|rival| rival.version < own.version));
         let later = match below.iter().rfind(|rival| rival.saved_at().is_some()) {
             _ if !above.is_empty() => above.iter().all(wins_by_its_clock).then_some(&mine),
-            Some(rival) if is_misdated && rival.given_at(&rivals) > Some(own.at) => Some(rival),
+            Some(rival) if is_misdated && rival.claimed_at(&rivals) > Some(own.at) => Some(rival),
             _ => return Ok(()),
         };
         GIVEN.remove(tx, &own.group.0)?;

@@ -10,10 +10,12 @@ use super::replies::Given;
 use super::versions::Version;
 use super::{CALLS, Call, Label, SafetyCalls, Wording, subject, words_of};
 use crate::table::{Kind, Table};
-use crate::{Entry, Result};
+use crate::{Entry, MessageRef, Result};
 
 /// By call: the turn and name of the last answer that this device saved, and so has a stub for.
 const IN_CUSTODY: Table<Option<(u64, u32)>> = Table::new(Kind::AnswerInCustody);
+/// By call: the turn of the last "safe" that this device has known of.
+const LAST_SAFE_TURN: Table<u64> = Table::new(Kind::LastSafeTurn);
 /// An answer is dated by the clock of the device that gave it.
 const CLOCK_ERROR_MAX: std::time::Duration = std::time::Duration::from_hours(48);
 /// In place of an order that was only spoken.
@@ -27,14 +29,23 @@ const CALL_END: usize = 13;
 
 impl SafetyCalls<'_> {
     pub(super) fn new_reply_id(self, call: &Call, given: Option<&Given>) -> MessageId {
-        self.reply_id(MessageId(self.0.random(|random| random.random())), Some(call), given)
+        self.reply_id(
+            MessageId(self.0.random(|random| random.random())),
+            Some(call),
+            given.and_then(Given::turn_and_name),
+        )
     }
 
-    fn reply_id(self, MessageId(mut id): MessageId, call: Option<&Call>, given: Option<&Given>) -> MessageId {
+    fn reply_id(
+        self,
+        MessageId(mut id): MessageId,
+        call: Option<&Call>,
+        answer: Option<(u64, u32)>,
+    ) -> MessageId {
         let seals = [
             (RANDOM_END..REPLY_END, Vec::new()),
             (REPLY_END..CALL_END, codec::encode(&call.map(Call::key))),
-            (CALL_END..id.len(), codec::encode(&given.and_then(Given::turn_and_name))),
+            (CALL_END..id.len(), codec::encode(&answer)),
         ];
         for (place, of) in seals {
             let seal =
@@ -58,9 +69,26 @@ impl SafetyCalls<'_> {
         if self.unsent(&call)?.is_none_or(|unsent| unsent.reply.word.given().is_none()) {
             self.reply_again(&call)?;
         }
-        // Once a call has been deleted, only the sealed copy has the note and position of an answer that stands.
-        Ok(call.is_partial
-            && call.answers.0.iter().any(|given| self.reply_id(id, Some(&call), Some(given)) == id))
+        let is_it = |answer| self.reply_id(id, Some(&call), Some(answer)) == id;
+        Ok(self.with_details_elsewhere(&call)?.into_iter().any(is_it))
+    }
+
+    /// The turns and names of the answers whose note or position only their sealed copies may have: those that stand in
+    /// a call that has been deleted, and the earlier words of a call for help whose last lack either.
+    fn with_details_elsewhere(self, call: &Call) -> Result<Vec<(u64, u32)>> {
+        let stripped = call.answers.0.iter().filter(|_| call.is_partial).filter_map(Given::turn_and_name);
+        let last_safe = LAST_SAFE_TURN.get(self.0, &subject(call.key()))?.unwrap_or(0);
+        let need = call.answers.in_force().filter(|given| given.needs_help && !given.has_all_details());
+        let earlier = need
+            .into_iter()
+            .flat_map(|need| need.named().filter(move |(turn, _)| last_safe < *turn && *turn < need.turn()));
+        Ok(stripped.chain(earlier).collect())
+    }
+
+    pub(super) fn note_safe_turn(self, call: &Call) -> Result<()> {
+        let safe = call.answers.0.iter().filter(|given| !given.needs_help);
+        let Some(turn) = safe.map(Given::turn).max() else { return Ok(()) };
+        LAST_SAFE_TURN.put(self.0, &subject(call.key()), &turn)
     }
 
     fn reply_again(self, call: &Call) -> Result<()> {
@@ -130,7 +158,13 @@ impl SafetyCalls<'_> {
     /// posted instead, unless this device has those in its custody.
     pub(crate) fn prepare_resend(self, record: &Record) -> Result<bool> {
         let Some((call, version)) = self.call_of(record)? else { return Ok(true) };
-        let (order, all) = (self.order(&call)?, CALLS.all(self.0)?);
+        let (call, mut all) = (self.as_saved(call)?, Vec::new());
+        for other in CALLS.all(self.0)? {
+            if other.group == call.group && other.posts.last().is_some_and(|(last, _)| *last > version) {
+                all.push(self.as_saved(other)?);
+            }
+        }
+        let order = self.order(&call)?;
         let latest = match self.replacement(&call, &order, &all)? {
             Some(number) => all.iter().find(|it| it.number == number).unwrap_or(&call),
             None if order.has_superseded(version) => &call,
@@ -142,15 +176,38 @@ impl SafetyCalls<'_> {
     /// Hears that a lost letter cannot go again, since its file has been deleted. An order's words still can.
     pub(crate) fn stand_in_for(self, record: &Record) -> Result<()> {
         match self.call_of(record)? {
-            Some((call, _)) if self.prepare_resend(record)? => self.post_in_force(&call, false),
+            Some((call, _)) if self.prepare_resend(record)? => {
+                self.post_in_force(&self.as_saved(call)?, false)
+            }
             _ => Ok(()),
         }
+    }
+
+    /// A call without the posts that wait for their first saving, since those may yet be cancelled.
+    fn as_saved(self, call: Call) -> Result<Call> {
+        let mut posts = Vec::new();
+        for &(version, id) in &call.posts {
+            let is_new = self.queued_at(&call, id)?.is_some_and(|place| place >= 0);
+            posts.extend((!is_new).then_some((version, id)));
+        }
+        Ok(Call { posts, ..call })
+    }
+
+    /// A post's place in the outbox, which is negative if it was lost.
+    fn queued_at(self, call: &Call, id: MessageId) -> Result<Option<i64>> {
+        let Some(row) = self.0.row_of(&call.group, MessageRef { author: call.caller, id })? else {
+            return Ok(None);
+        };
+        Ok(self.0.db.outbox().get(row)?.map(|queued| queued.place))
     }
 
     fn post_in_force(self, call: &Call, trusts_custody: bool) -> Result<()> {
         let (tx, order) = (self.0, self.order(call)?);
         let Some(post) = order.post() else { return Ok(()) };
-        let is_queued = tx.db.outbox().get(post.row)?.is_some();
+        let mut is_queued = false;
+        for (version, id) in self.get(call.key())?.map(|whole| whole.posts).unwrap_or_default() {
+            is_queued |= version == order.version() && self.queued_at(call, id)?.is_some();
+        }
         if is_queued || trusts_custody && tx.stub_of(post.row)?.is_some() {
             return Ok(());
         }

@@ -492,6 +492,7 @@ impl SafetyCalls<'_> {
     }
 
     fn put(self, call: &Call) -> Result<()> {
+        self.note_safe_turn(call)?;
         let answers = if call.is_deleted { call.answers.without_details() } else { call.answers.clone() };
         CALLS.put(self.0, &subject(call.key()), &Call { answers, ..call.clone() })
     }

@@ -213,10 +213,20 @@ impl Given {
     }
 
     pub fn turn_and_name(&self) -> Option<(u64, u32)> {
-        self.turns.iter().map(|(name, turn)| (*turn, *name)).max()
+        self.named().max()
     }
 
-    fn turn(&self) -> u64 {
+    /// Whether it has both a note and a position.
+    pub fn has_all_details(&self) -> bool {
+        !self.note.is_empty() && self.position.is_some()
+    }
+
+    /// The turn and name of each answer that it names.
+    pub fn named(&self) -> impl Iterator<Item = (u64, u32)> {
+        self.turns.iter().map(|(name, turn)| (*turn, *name))
+    }
+
+    pub fn turn(&self) -> u64 {
         self.turn_and_name().map_or(0, |(turn, _)| turn)
     }
 
