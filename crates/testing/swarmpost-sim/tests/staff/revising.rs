@@ -416,6 +416,26 @@ fn a_withdrawn_file_is_not_fetched_and_holds_up_no_drop() {
 }
 
 #[test]
+fn a_file_that_a_thief_has_withdrawn_is_fetched_once_that_is_known() {
+    for is_revoked in [false, true] {
+        let mut pair = Pair::new(6369, false);
+        let row = pair.send(pair.phone, |tx, to| tx.post(to, report(), None));
+        pair.org.world.run(Duration::from_mins(2));
+        if is_revoked {
+            pair.org.order(|tx| tx.revoke_staff("0"));
+        } else {
+            assert!(pair.org.sign_out(pair.laptop, false));
+        }
+        pair.org.world.run(Duration::from_mins(2));
+        pair.send(pair.phone, |tx, _| tx.withdraw(row));
+        pair.read();
+        pair.org.settle(&[pair.reader]);
+        assert_eq!(pair.read(), ["12 people"]);
+        assert_eq!(pair.on(pair.reader, |tx, author| tx.content(tx.rows_of(author)?[0])).data, report().data);
+    }
+}
+
+#[test]
 fn a_file_that_was_given_up_is_not_delivered_by_a_restore() {
     let mut pair = Pair::new(6083, false);
     pair.on(pair.laptop, |tx, _| tx.set_low_data(true));

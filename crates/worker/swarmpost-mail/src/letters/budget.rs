@@ -127,10 +127,22 @@ impl Tx<'_> {
         if self.db.files().download(row)?.is_none() || !self.gate().is_withdrawn(row)? {
             return Ok(());
         }
-        let mut all = self.withheld()?;
+        let mut all = self.setting(WITHHELD)?.unwrap_or_default();
         all.insert(row);
         self.set_setting(WITHHELD, &all)?;
         self.downloading().hold(row)
+    }
+
+    /// Wants again those whose withdrawal has proved to be a thief's.
+    pub(crate) fn review_withheld(&self) -> Result<()> {
+        let Some(before) = self.setting(WITHHELD)? else { return Ok(()) };
+        let still = self.withheld()?;
+        for &row in before.difference(&still) {
+            if self.db.files().download(row)?.is_some() && self.intact(row)?.is_some() {
+                self.want_if_it_fits(row)?;
+            }
+        }
+        if still == before { Ok(()) } else { self.set_setting(WITHHELD, &still) }
     }
 
     /// The files that are still held for that reason.

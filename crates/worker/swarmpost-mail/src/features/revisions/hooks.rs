@@ -2,7 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 use swarmpost_base::PublicKey;
-use swarmpost_store::Record;
+use swarmpost_store::{Mailbox, Record};
+use swarmpost_wire::mail::Page;
 
 use super::Version;
 use super::lists::{LATEST, Revision};
@@ -72,6 +73,11 @@ impl Feature for Hooks {
             tx.hold_if_withdrawn(row)?;
         }
         if record.from == tx.identity().address().0 { tx.follow_others_revision(&version) } else { Ok(()) }
+    }
+
+    /// News of a theft comes by many ways.
+    fn reached_end(&self, tx: &Tx, mailbox: &Mailbox, _: &Page) -> Result<()> {
+        if mailbox.name == tx.identity().mailbox() { tx.review_withheld() } else { Ok(()) }
     }
 
     fn written(&self, tx: &Tx, _: Row, conversation: &PublicKey, record: &Record) -> Result<()> {

@@ -102,11 +102,11 @@ impl Subject {
         let mailbox = other.map_or(tx.identity().mailbox(), |(_, mailbox)| mailbox);
         let was_saved = |id| {
             let first = MessageRef { id, ..self.first };
-            Ok::<_, crate::Error>(
-                (tx.row_of(&self.conversation, first)?.is_some()
-                    || tx.has_had(&self.conversation, &mailbox, first)?)
-                    && self.reach(tx, id)? == Reach::Saved,
-            )
+            let is_known = match tx.row_of(&self.conversation, first)? {
+                Some(row) => !tx.is_id_taken(row)?,
+                None => tx.has_had(&self.conversation, &mailbox, first)?,
+            };
+            Ok::<_, crate::Error>(is_known && self.reach(tx, id)? == Reach::Saved)
         };
         Ok(if self.label.is_none() || !was_saved(self.first.id)? {
             true

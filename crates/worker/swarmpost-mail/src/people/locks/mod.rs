@@ -328,6 +328,7 @@ impl Locks<'_> {
         tx.staff().review_new_keys(person)?;
         tx.groups().hear_doubted(person)?;
         tx.staff().hear_lock(&person, lock)?;
+        tx.review_withheld()?;
         tx.timers().undo_forged()
     }
 
