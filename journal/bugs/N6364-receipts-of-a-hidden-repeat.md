@@ -10,4 +10,6 @@ Status: fixed, and never released
 
 **Fix.** The old letter is queued again behind the repeat, and the command answers with its row. "Got it" for a repeat also names the letter that it repeats.
 
+**Cost.** A reader who had missed the alert gets the repeat first, as a correction, and then the old letter as superseded. The other order would let a command say "saved" while the repeat is refused.
+
 **Test.** `revising::a_repeat_keeps_its_row_…`.

@@ -1,6 +1,6 @@
 //! What workers are told of lost mail, and may do about it.
 
-use swarmpost_base::WallTime;
+use swarmpost_base::{MailboxId, WallTime};
 use swarmpost_map::{Date, WorkerMap};
 use swarmpost_store::{Loss, To};
 
@@ -45,14 +45,14 @@ impl Tx<'_> {
         let doubt = self.staff().doubt(&entry.from, entry.id, saved_at)?;
         let may_be_resent = doubt.is_some()
             && self.staff().doubt(&entry.from, entry.id, written_at)?.is_none()
-            && self.had_loss_between(entry, written_at, saved_at)?;
+            && self.had_loss_between(&entry.mailbox, written_at, saved_at)?;
         Ok(if may_be_resent { Some(Doubt::Unchecked) } else { doubt })
     }
 
-    fn had_loss_between(&self, entry: &Entry, from: WallTime, to: WallTime) -> Result<bool> {
+    pub(crate) fn had_loss_between(&self, mailbox: &MailboxId, from: WallTime, to: WallTime) -> Result<bool> {
         let held = self.stored_map()?.and_then(|bytes| WorkerMap::from_bytes(&bytes).ok());
         let Some(map) = held.as_ref().and_then(WorkerMap::map) else { return Ok(false) };
-        let (epochs, dates) = (map.epochs(map.shard_of(&entry.mailbox)), Date::of(from)..=Date::of(to));
+        let (epochs, dates) = (map.epochs(map.shard_of(mailbox)), Date::of(from)..=Date::of(to));
         let mut before_a_loss = epochs.listed().iter().rev().skip_while(|epoch| epoch.loss.is_none());
         Ok(before_a_loss.any(|epoch| dates.contains(&epoch.date())))
     }

@@ -96,7 +96,7 @@ impl Subject {
     /// Whether a revision that has only its name bears on one of its versions, which was saved at the time `since`.
     ///
     /// A swarm forgets a label, and a device that never knew it may then use it for another message. So two first versions
-    /// that were saved far apart share nothing. One that is not known to be saved may be of an earlier use.
+    /// that were both saved share nothing, unless a loss was the cause. One that is not known to be saved may be of an earlier use.
     fn shares(&self, tx: &Tx, revision: Revision, since: Option<WallTime>) -> Result<bool> {
         let other = FIRST_OF.get(tx, &codec::encode(&(self.first.author, revision.letter.id)))?;
         let mailbox = other.map_or(tx.identity().mailbox(), |(_, mailbox)| mailbox);
@@ -113,22 +113,23 @@ impl Subject {
         } else if let Some((id, _)) = other
             && was_saved(id)?
         {
-            self.is_of_same_days(tx, id)?
+            self.is_rival_across_loss(tx, id)?
         } else {
             since.is_none() || self.date_of(tx, revision)?.is_none_or(|date| Some(date) >= since)
         })
     }
 
-    /// Whether another first version is too close to this one for its label to have been forgotten. A loss then took it.
-    fn is_of_same_days(&self, tx: &Tx, other: MessageId) -> Result<bool> {
-        let date = |id| {
+    /// Whether it was only a loss that let another first version be saved beside this one. They are then one message.
+    fn is_rival_across_loss(&self, tx: &Tx, other: MessageId) -> Result<bool> {
+        let record = |id| {
             let row = tx.row_of(&self.conversation, MessageRef { id, ..self.first })?;
-            let record = row.map_or(Ok(None), |row| tx.intact(row))?;
-            Ok::<_, crate::Error>(record.map(|it| it.saved_at.unwrap_or(it.written_at)))
+            row.map_or(Ok(None), |row| tx.intact(row))
         };
-        let Some((one, other)) = date(self.first.id)?.zip(date(other)?) else { return Ok(false) };
-        // Dates and the retention are rounded.
-        Ok((one - other).max(other - one) < tx.retention()? / 2)
+        let Some((one, other)) = record(self.first.id)?.zip(record(other)?) else { return Ok(false) };
+        let [early, late] = [one.written_at.min(other.written_at), one.written_at.max(other.written_at)];
+        let saved = [&one, &other].map(|it| it.saved_at.unwrap_or(tx.wall()));
+        Ok(late - early < tx.retention()?
+            && tx.had_loss_between(&one.mailbox, early, saved[0].max(saved[1]))?)
     }
 
     /// Notes that the letter with this ID is one of its versions.
