@@ -81,6 +81,7 @@ pub(crate) enum Kind {
     RevisionBlock,
     FirstOfRevision,
     LastSafeTurn,
+    WentAgain,
 }
 
 impl<T: Serialize + DeserializeOwned> Table<T> {

@@ -17,7 +17,7 @@ impl Device {
         self.with(|tx| tx.set_blocked(&peer().address(), is_blocked));
     }
 
-    fn hear_from(&self, other: &Self) {
+    pub(super) fn hear_from(&self, other: &Self) {
         let facts = other.with(|tx| Ok(Vec::from_iter(tx.account()?.facts().cloned())));
         self.with(|tx| tx.groups().take_news(&tx.merge_facts(facts)?));
     }

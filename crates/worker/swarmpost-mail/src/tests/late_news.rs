@@ -5,7 +5,7 @@ use super::*;
 
 #[test]
 fn a_withdrawal_that_is_heard_of_late_stops_lost_words_or_follows_them() {
-    for have_gone in [false, true] {
+    for (have_gone, is_by_list) in [(false, false), (true, false), (false, true), (true, true)] {
         let (laptop, phone, reader) = (author(), author(), reader());
         let row = laptop.write(Message::text("go north"));
         laptop.heads_sent();
@@ -23,7 +23,11 @@ fn a_withdrawal_that_is_heard_of_late_stops_lost_words_or_follows_them() {
             reader.get(&laptop.heads_sent());
             laptop.with(|tx| tx.date_sent(row, tx.wall(), true));
         }
-        tell(&phone, &laptop);
+        if is_by_list {
+            laptop.hear_from(&phone)
+        } else {
+            tell(&phone, &laptop)
+        };
         reader.get(&laptop.heads_sent());
         let lines = reader.lines();
         assert!(

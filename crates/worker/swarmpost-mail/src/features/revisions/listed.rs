@@ -36,7 +36,9 @@ impl Tx<'_> {
     /// Hears of those that another device has made.
     pub(crate) fn take_withdrawals(&self, listed: &Withdrawals) -> Result<()> {
         listed.messages().try_for_each(|message| {
-            Revision::bare(Witness { id: MessageId(message), saved_at: None }).add_at(self, Place(message))
+            Revision::bare(Witness { id: MessageId(message), saved_at: None })
+                .add_at(self, Place(message))?;
+            self.follow_listed_withdrawal(Place(message))
         })
     }
 }

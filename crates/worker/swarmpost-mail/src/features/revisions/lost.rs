@@ -8,7 +8,11 @@ use super::lists::Revision;
 use super::subject::{RIVALS_MAX, Subject};
 use super::{Stands, Version, has_file};
 use crate::letters::delivery::Reach;
+use crate::table::{Kind, Place, Table};
 use crate::{Error, Result, Row, Tx};
+
+/// At the place of each message that a loss has taken a version of: its row.
+const WENT_AGAIN: Table<Row> = Table::new(Kind::WentAgain);
 
 impl Subject {
     /// Queues one of the worker's revisions again, under its own ID. Returns whether that could be done.
@@ -51,6 +55,9 @@ impl Tx<'_> {
     /// and it must not come back without their correction.
     pub(crate) fn prepare_revised(&self, conversation: &PublicKey, record: &Record) -> Result<bool> {
         let version = Version::of(*conversation, record);
+        if let Some(row) = self.find(conversation, record.id, true)? {
+            WENT_AGAIN.put_at(self, version.subject.place_of_id(self, version.subject.first.id), &row)?;
+        }
         let Some(last) = version.successor(self, Reach::OnItsWay)? else {
             return Ok(version.successor(self, Reach::Perhaps)?.is_none_or(|it| !it.is_withdrawal));
         };
@@ -76,6 +83,25 @@ impl Tx<'_> {
             version.unlist(self)?;
         }
         version.revision.map_or(Ok(()), |_| version.subject.resend_uncovered(self))
+    }
+
+    /// Hears from the list that the message at a place is withdrawn.
+    ///
+    /// If this device has sent it again since, that letter may be lost too, and it has no copy. So it writes its own.
+    pub(super) fn follow_listed_withdrawal(&self, place: Place) -> Result<()> {
+        let Some(row) = WENT_AGAIN.get_at(self, place)? else { return Ok(()) };
+        let Some((conversation, record)) = self.db.messages().conversation(row)?.zip(self.intact(row)?)
+        else {
+            return Ok(());
+        };
+        let version = Version::of(conversation, &record);
+        // After a repair, the row may be another's.
+        let is_it = version.subject.place_of_id(self, version.subject.first.id).0 == place.0;
+        let last = version.subject.standing(self, &version.subject.all(self, None)?, Reach::OnItsWay)?;
+        if is_it && last.is_some_and(Revision::is_bare) {
+            self.unless_rejected(|| self.withdraw(row))?;
+        }
+        Ok(())
     }
 
     /// Hears of a revision that another of the worker's devices has saved.
