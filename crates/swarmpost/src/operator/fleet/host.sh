@@ -19,9 +19,9 @@ as_node() { setpriv --reuid swarmpost --regid swarmpost --clear-groups "$@"; }
 # FOLDER. One on a data disk that has outlived its system, or from a backup, may be another user's until `prepare`.
 is_foreign() { [ ! -L "$1" ] && [ "$(stat -c %U "$1")" != swarmpost ]; }
 as_owner() {
-    if is_foreign "$1"; then owner=$(stat -c %u "$1"); else owner=swarmpost; fi
+    if is_foreign "$1"; then owner=$(stat -c %u:%g "$1"); else owner=swarmpost:swarmpost; fi
     shift
-    setpriv --reuid "$owner" --regid 65534 --clear-groups "$@"
+    setpriv --reuid "${owner%:*}" --regid "${owner#*:}" --clear-groups "$@"
 }
 holds_node() { [ -s "$1/node.toml" ] || [ -s "$1/card" ]; }
 encoded() { [ ! -e "$1" ] || as_owner "${1%/*}" base64 -w 0 "$1"; }
