@@ -247,6 +247,10 @@ impl Desk<'_> {
                     });
                     return Ok(None);
                 }
+                // It is stored already, as far as this node can tell without a commit.
+                Err(Refusal::DiskFull) if matches!(reply, Reply::Sent { saved: 1.., .. }) => {
+                    Reply::Sent { saved: 0, rest: Some(NotSaved::Unknown) }
+                }
                 // Nothing was proposed for this request, or no other entry would have been needed.
                 Err(refusal) => refused(op, refusal),
             },

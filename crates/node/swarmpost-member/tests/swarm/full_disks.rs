@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use swarmpost_base::NodeId;
-use swarmpost_wire::mail::{Cursor, Op};
+use swarmpost_wire::mail::{Cursor, Op, Refusal};
 
 use crate::fleet::{Fleet, nodes};
-use crate::worker::{Mail, Owner, part, saved, text, texts};
+use crate::worker::{Mail, Owner, part, refused_after, saved, text, texts};
 
 const SECOND: Duration = Duration::from_secs(1);
 const MEMBERS: [u32; 5] = [1, 2, 3, 4, 5];
@@ -73,7 +73,8 @@ fn so_do_repeated_sends_and_drops() {
     let ada = Owner::new(1);
     let mut fleet = filled(&ada, Duration::ZERO);
     for _ in 0..200 {
-        fleet.send(NodeId(1), &ada, texts(1..=1));
+        let reply = fleet.send(NodeId(1), &ada, texts(1..=1));
+        assert_ne!(reply, refused_after(0, Refusal::DiskFull), "saved mail is called refused");
         fleet.ask(NodeId(1), &ada, Op::Drop { through: 0, cursor: Cursor::default() });
     }
     assert_reads_outlast_restarts(&mut fleet, &ada);

@@ -49,7 +49,12 @@ impl ShardCopy {
         let is_over = match work {
             Work::Election => match &self.leadership {
                 Some(leadership) => leadership.handover.is_none() && self.committed() >= leadership.start,
-                None if self.leader().is_some() => self.raft.commit_to_current_term(),
+                // A disk that hangs or is full never takes the new leader's first entry, and has most reason to hand over.
+                None if self.leader().is_some() => {
+                    self.raft.commit_to_current_term()
+                        || node.peers.disk_full
+                        || node.now < self.disk.slow_until
+                }
                 None => !self.election.is_contested(),
             },
             Work::Return(member) => {

@@ -161,6 +161,31 @@ fn a_member_that_catches_up_on_every_shard_is_not_called_failing() {
     swarm.on_slow_disks().keep_sending(seconds(20));
 }
 
+/// Sends to a fifth of the shards at once, just after `harm` has struck the member that leads them.
+fn assert_a_leader_hands_over_at_once(harm: fn(&mut World, NodeId)) {
+    let Swarm { mut world, members, .. } = Swarm::new(5, SHARDS, Policy::default());
+    let led =
+        Vec::from_iter((0..SHARDS).map(ShardId).filter(|shard| world.leader(*shard) == Some(members[0])));
+    harm(&mut world, members[0]);
+    for shard in &led {
+        let (mailbox, item) = (world.mailbox_in(*shard), world.item(100));
+        world.begin_send(members[1], &mailbox, &[item]);
+    }
+    world.run(seconds(4));
+    let kept = led.iter().filter(|shard| world.leader(**shard).is_none_or(|leader| leader == members[0]));
+    assert_eq!(kept.count(), 0, "of {} shards", led.len());
+}
+
+#[test]
+fn a_member_whose_disk_hangs_hands_over_every_shard_that_has_mail() {
+    assert_a_leader_hands_over_at_once(|world, member| world.hold_jobs(member, true));
+}
+
+#[test]
+fn so_does_one_whose_disk_is_full() {
+    assert_a_leader_hands_over_at_once(|world, member| world.set_free_space(member, Some(0)));
+}
+
 #[test]
 fn mail_goes_ahead_of_the_stamps_of_every_shard() {
     let mut swarm = Swarm::new(5, SHARDS, Policy { retention: seconds(3600), ..Policy::default() });
