@@ -1,6 +1,6 @@
 # N6050: an earlier correction stayed in force if its device's clock was fast
 
-Status: fixed
+Status: partly fixed
 
 **Found by** the tester of losses (a model).
 

@@ -4,15 +4,54 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 
 ## Open
 
+- [N6005: a large group's followers wait behind its swarm's full uplinks](N6005-hot-swarm-makes-followers-late.md)
+- [N6011: sends wait behind members' full uplinks](N6011-full-members-delay-sends.md)
+- [N6054: with a slow clock, a post escaped its group's timer](N6054-slow-clocks-post-misses-the-groups-timer.md)
+- [N6056: arrow keys save the wrong period for a group's timer](N6056-arrow-keys-save-the-wrong-timer.md)
+- [N6057: the page says "revoked" too soon, and a signed-out device takes a revocation](N6057-page-says-revoked-too-soon.md)
+- [N6080: a WebM recording that names a place is refused for the wrong reason](N6080-located-webm-is-refused-wrongly.md)
+- [N6081: the Arabic app shows English, and banners crowd out the messages](N6081-english-names-and-crowded-banners.md)
+- [N6320: a courier's second file loses its revocations](N6320-second-file-loses-revocations.md)
+- [N6321: with a fast clock, mail by courier from a thief bears its owner's name](N6321-fast-clock-in-camp-names-a-thief.md)
+- [N6322: a courier's trip dates a block by the device's wrong clock](N6322-trip-dates-a-block-by-a-wrong-clock.md)
+- [N6324: with a fast clock, some groups are never read by courier](N6324-fast-clock-keeps-groups-unread.md)
+- [N6325: a second `carry` brings a revoked device's mail without the revocation](N6325-second-carry-lacks-a-revocation.md)
+- [N6326: a device that is restored from its backup in camp gets no letters by courier](N6326-restored-backup-gets-no-mail-by-courier.md)
+- [N6342: one cut link stops all of a swarm's repairs and moves](N6342-one-cut-link-stops-every-move.md)
+- [N6344: a node that keeps restarting never changes its onion key](N6344-restarts-keep-an-onion-key.md)
+- [N6346: one full disk keeps a new member from getting its shards](N6346-full-disk-stops-a-new-member.md)
+- [N6360: a moved worker's note and position go to the caller of an old, closed call](N6360-position-goes-to-an-old-caller.md)
+- [N6361: the upgrade from 0.7.0 can take a standing order off members' screens](N6361-upgrade-takes-an-order-off.md)
+- [N6368: a position that "safe" had ended comes back with a new call for help](N6368-ended-position-comes-back.md)
+- [N6383: behind a proxy that checks TLS hellos, followers stay deaf after an outage](N6383-strict-proxy-keeps-followers-deaf.md)
+- [N6385: with `node.toml` lost, `fleet apply` takes a node's own port for another program's](N6385-lost-settings-blame-another-program.md)
+- [N6440: a device that has never heard of an ID cannot go back to its first words](N6440-first-words-from-a-device-that-never-heard.md)
+- [N6540: a second driver's copy brings a revoked device's mail without the revocation](N6540-second-driver-lacks-a-revocation.md)
+- [N6541: a late file shows a thief's mail under its owner's name](N6541-late-file-names-a-thief.md)
 - [A read guard can mark a mailbox's reader, and one node can guess from timing](K34-marking-and-timing.md)
 - [Retired directory keys can deceive a worker who missed the hand-over](K38-retired-directory-keys.md)
 - [A deleted message's `--id` can test a guess at its text](K43-deleted-id-tests-a-guess.md)
 - [A head's size can test a guess at its text](K43-guesses-at-a-text.md)
-- [N5091: a restored device corrects a message that was withdrawn after its backup](N5091-restored-device-corrects-withdrawn.md)
 - [Worker tests hid targets that the real transport misses](N521-targets-hidden-by-tests.md)
 
 ## Partly fixed
 
+- [N6012: the lab passed a run in which a crowd was never served](N6012-the-lab-passes-a-crowd-that-is-not-served.md)
+- [N6023: `accept-loss` took a time that grew with the square of the shards](N6023-accepted-loss-takes-minutes.md)
+- [N6024: during a slow `new-history`, the status advised accepting a loss](N6024-slow-recovery-advises-a-loss.md)
+- [N6026: after a loss, a restored registrar's revocation left its person reading](N6026-revocation-after-a-loss-leaves-its-person-reading.md)
+- [N6027: after a loss, a spare registrar undid revocations](N6027-spare-registrar-undoes-revocations.md)
+- [N6033: a loss brought withdrawn words back](N6033-loss-revives-withdrawn-words.md)
+- [N6035: a refused lost text kept its sender's new mail out](N6035-refused-lost-text-keeps-new-mail-out.md)
+- [N6047: a full staff list stopped revocations](N6047-full-staff-list-stops-revocations.md)
+- [N6050: an earlier correction stayed in force if its device's clock was fast](N6050-fast-clock-keeps-an-earlier-correction.md)
+- [N6063: a device that was behind could not go back to earlier words](N6063-earlier-words-from-a-device-that-is-behind.md)
+- [N6076: the page drops an unsent attachment, and lists a cancelled message as sent](N6076-page-drops-an-attachment.md)
+- [N6082: mail in a late file was thrown away](N6082-late-file-is-thrown-away.md)
+- [N6095: some mail missed trips without a word](N6095-mail-misses-trips.md)
+- [N6323: the upgrade from 0.7.0 forgets the courier's state](N6323-upgrade-forgets-the-couriers-state.md)
+- [N6366: a clock that stayed slow hid an expiry](N6366-slow-clock-hides-expiry.md)
+- [N5091: a restored device corrects a message that was withdrawn after its backup](N5091-restored-device-corrects-withdrawn.md)
 - [N4340: Firefox without UDP takes 8 s to leave a dead guard](N4340-firefox-without-udp-leaves-a-dead-guard-late.md)
 - [K44 to K46: links that are slow, throttled or reordered](K44-K46-throttled-links.md)
 - [K23 and N165: a process that was suspended, or had no link, stopped all sending](K23-one-process-stops-sending.md)
@@ -28,28 +67,148 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [The budget's loans together passed 1 MB an hour](N520-loans-pass-the-budget.md)
 - [N1874: with reserves, losing two of five nodes ended the directory](N1874-two-of-five-end-the-directory.md)
 - [N1921: one lost packet could cost a sender on TCP its guard](N1921-lost-packet-costs-a-tcp-sender-its-guard.md)
+- [N1808: two full disks and a lost leader stop reads](N1808-full-disks-stop-reads.md)
+- [A swarm's restore quietly undid a removal](K35-restore-undoes-removal.md)
+- [K47: expired notices were told as messages](K47-notices-told-as-messages.md)
+- [A restored device had no groups after its swarm's loss](K14-restored-device-has-no-groups.md)
+- [A backup carries out old changes, and only one device repeated an invitation](K17-old-changes-and-invitations.md)
+- [A group from 0.1.0 is stuck if its admin never returns](K41-first-release-groups.md)
+- [N1825: a seized device's timer erased other people's mail](N1825-thiefs-timer-erases-answers.md)
+- [N1832: mail that was sent during a sign-out was printed as a thief's](N1832-own-mail-called-signed-out.md)
+- [N1835: small faults of backups and linked devices](N1835-small-faults-of-backups-and-links.md)
+- [N2903: a timer or block from a fast clock beat a later one on another device](N2903-fast-clock-beats-a-later-decision.md)
+- [N2108: each restart of a leader put expiry off by up to 20 minutes](N2108-restarts-delay-expiry.md)
+- [N4037: "safe" waited ten minutes, which is longer than a visit](N4037-safe-outlasts-a-visit.md)
+- [N4488: a mailbox that is full of dropped mail does not warn its owner](N4488-full-by-dropped-mail-untold.md)
 
 ## Fixed as far as they can be
 
-Each entry argues why the rest is a limit.
+Each entry argues why the rest cannot be fixed.
 
-- [N1808: two full disks and a lost leader stop reads](N1808-full-disks-stop-reads.md)
 - [N2101: loss hides later expiry](N2101-loss-hides-later-expiry.md)
 - [N2102: second message takes a lost id](N2102-second-message-takes-a-lost-id.md)
-- [A swarm's restore quietly undid a removal](K35-restore-undoes-removal.md)
-- [K47: expired notices were told as messages](K47-notices-told-as-messages.md)
-- [K51: mail from before a sign-out or a revocation can lose its name](K51-earlier-mail-loses-its-name.md)
 - [A wholly restored network answers a replaced operator's key](K38-replaced-key-after-a-whole-restore.md)
 - [N1804: a restore of every node undoes sign-outs and revocations](N1804-restore-undoes-sign-out.md)
 - [A restore of every node, with no command, goes unnoticed](K4-whole-restore-unnoticed.md)
 - [N2503: readers from version 8 of the store held timed mail for 14 days](N2503-nameless-readers-hold-timers.md)
-- [A restored device had no groups after its swarm's loss](K14-restored-device-has-no-groups.md)
 - [A post could be shown under a removed person's key](K36-post-under-removed-key.md)
-- [A backup carries out old changes, and only one device repeated an invitation](K17-old-changes-and-invitations.md)
-- [A group from 0.1.0 is stuck if its admin never returns](K41-first-release-groups.md)
+- [`ok-to-stop` counted a member whose disk had hung, or whose file had been overwritten](K15-unnoticed-bad-disk-counts.md)
+- [After some restores a shard waits for the operator](K20-shard-waits-for-the-operator.md)
 
 ## Fixed
 
+- [N6001: behind full middle uplinks, a waking crowd was almost never served](N6001-full-middles-serve-nobody.md)
+- [N6002: behind a full middle, a connected follower's long text took half a minute](N6002-full-middle-makes-followers-late.md)
+- [N6003: a crowd on TCP shut a slow read guard to everybody](N6003-tcp-crowd-shuts-the-door.md)
+- [N6004: after a guard's restart, idle pollers stood in front of followers](N6004-idle-pollers-hold-followers-up.md)
+- [N6006: after a spell of weak signal, a follower stayed deaf on a sound link](N6006-weak-signal-deafens-follower.md)
+- [N6007: one member that was cut off from its peers made `sync` give up](N6007-one-cut-off-member-refuses-mail.md)
+- [N6008: a guard that stalled for 200 ms at a time let in five workers a second](N6008-jittery-guard-lets-in-five-a-second.md)
+- [N6009: with about 200 long backlogs, a read guard threw connected followers out](N6009-full-guard-throws-followers-out.md)
+- [N6010: a device that had never had a map could not send while it was in line](N6010-new-device-cannot-send-in-line.md)
+- [N6013: behind a portal, retries passed their budget, and afterwards queued mail waited a minute](N6013-portal-delays-mail-and-passes-the-budget.md)
+- [N6014: a guard that aborted outside the shipped unit wrote workers' addresses into a core dump](N6014-crash-writes-workers-addresses.md)
+- [N6015: `fetch --timeout 6` gave up in line, though its guard was answering](N6015-fetch-times-out-in-line.md)
+- [N6016: after a power cut, 960 shards on slow disks never elected a leader](N6016-default-shards-never-elect.md)
+- [N6017: one member that returned on an empty disk stopped all mail for a minute](N6017-one-empty-disk-stops-all-mail.md)
+- [N6018: a plain power cut revived words that were called not sent](N6018-power-cut-revives-unsent-words.md)
+- [N6019: a busy log did not notice that its files were deleted](N6019-busy-log-hides-deleted-file.md)
+- [N6020: a large hand-over was rationed like a flood](N6020-hand-over-is-rationed.md)
+- [N6021: full disks spent their reserve on time stamps](N6021-stamps-spend-the-reserve.md)
+- [N6022: with many small shards, a rebuild of the index was not paced](N6022-rebuild-takes-all-mail-into-memory.md)
+- [N6025: a loss dropped a file whose caption was corrected elsewhere](N6025-loss-drops-a-corrected-file.md)
+- [N6028: `accept-loss` left out the sign-outs that the operator's folder had](N6028-accept-loss-leaves-out-sign-outs.md)
+- [N6029: a cut-off site handed over an order that a removed poster had written](N6029-cut-off-site-hands-over-a-removed-poster.md)
+- [N6030: after a loss, a board called somebody safe who had asked for help](N6030-loss-calls-somebody-safe.md)
+- [N6031: a lost call for help stayed lost while its sender saw "saved"](N6031-lost-call-for-help-stays-lost.md)
+- [N6032: a loss put a superseded order back on top](N6032-loss-puts-an-old-order-on-top.md)
+- [N6034: after a second loss, a returning node left out the only copy of a message](N6034-second-loss-stops-a-hand-over.md)
+- [N6036: mail that had just gone again was called expired](N6036-mail-sent-again-is-called-expired.md)
+- [N6037: a revoked newcomer read a post whose author had not heard of them](N6037-revoked-newcomer-reads-a-post.md)
+- [N6038: a revoked person read on in the registrar's private group](N6038-revoked-reads-registrars-private-group.md)
+- [N6039: a call for help was hidden on a device that lacked the order](N6039-call-for-help-without-its-order.md)
+- [N6040: asking for help again wiped the note and position](N6040-repeated-need-wipes-the-position.md)
+- [N6041: an order that no longer stood was shown as urgent mail](N6041-replaced-order-shown-as-urgent.md)
+- [N6042: a replaced order stayed open once the new call's first post had expired](N6042-replaced-order-stays-open.md)
+- [N6043: a board left people out and called itself whole](N6043-board-omits-people.md)
+- [N6044: a call for help missed an open call that was answered long ago](N6044-need-misses-a-corrected-call.md)
+- [N6045: a reinstated worker's call for help was refused](N6045-reinstated-workers-call-for-help-is-refused.md)
+- [N6046: a restored registrar was out of every team past the 250th](N6046-restored-registrar-loses-teams-past-250.md)
+- [N6048: word of a sign-out waited behind a large group's invitations](N6048-word-of-a-sign-out-waits-behind-invitations.md)
+- [N6049: "safe" could not end a call for help that had been updated many times](N6049-safe-cannot-end-a-long-need.md)
+- [N6051: a worker who was moved to another team kept its order open](N6051-moved-worker-keeps-an-order.md)
+- [N6052: a board counted somebody twice after `staff replace`](N6052-replaced-person-counted-twice.md)
+- [N6053: a post was held for a removal that was over](N6053-post-held-for-a-removal-that-was-over.md)
+- [N6055: correcting a replaced call gave members two orders](N6055-two-orders-from-one-caller.md)
+- [N6058: a revocation waited behind the reading of every member's lock](N6058-revocation-waits-behind-every-members-lock.md)
+- [N6059: inviting a large group took quadratic time](N6059-invitations-take-quadratic-time.md)
+- [N6060: `sync` sent no receipt for a correction if an answer was waiting](N6060-no-receipt-behind-an-answer.md)
+- [N6061: a block on another device lost half of a backlog](N6061-block-loses-half-a-backlog.md)
+- [N6062: a block in mid catch-up called a sound store damaged](N6062-block-calls-the-store-damaged.md)
+- [N6064: `withdraw` exited with 0, and the reader kept the words](N6064-one-message-with-several-names.md)
+- [N6065: a change that never arrived was shown as done, and repeating it sent nothing](N6065-a-change-that-never-arrived-counts.md)
+- [N6066: a file whose caption was corrected counted as gone](N6066-corrected-file-is-lost.md)
+- [N6067: the Rust library sent a withdrawn message](N6067-library-sends-a-withdrawn-message.md)
+- [N6068: "Delivered" was shown for a file that no device had had](N6068-delivered-for-a-file-nobody-had.md)
+- [N6069: beside Arabic, the page drew a position or a telephone number backwards](N6069-numbers-turn-round-beside-arabic.md)
+- [N6070: after the browser's storage was cleared, the web app called new messages queued](N6070-cleared-storage-goes-unnoticed.md)
+- [N6071: unread mail left the page's list after 1,000 later conversations](N6071-page-drops-unread-mail.md)
+- [N6072: expiry was counted from the wrong time](N6072-expiry-is-dated-by-the-device.md)
+- [N6073: a withdrawn file was still fetched, and stopped `drop`](N6073-withdrawn-file-is-fetched.md)
+- [N6074: a later correction lost to an earlier one from a fast clock](N6074-fast-clock-wins-a-correction.md)
+- [N6075: a cancelled answer took its receipts with it](N6075-cancelled-answer-takes-receipts.md)
+- [N6077: a malformed language tag left the page dead](N6077-odd-language-tag-kills-the-page.md)
+- [N6078: revising one ID, and deleting files of one size, took quadratic time](N6078-quadratic-revising-and-deleting.md)
+- [N6079: `withdraw --wait` exited with 4 for a post that another device had withdrawn](N6079-withdrawn-post-exits-unknown.md)
+- [N6083: a worker in camp never read a group again after a loss](N6083-group-unread-by-courier.md)
+- [N6084: no carried post to all-staff was saved while people enrolled](N6084-new-staff-stop-a-carried-roll-call.md)
+- [N6085: packing again took a roll call out of the file](N6085-packing-again-drops-a-roll-call.md)
+- [N6086: after a cut sign-out, no mail left by courier](N6086-cut-sign-out-stops-a-call-for-help.md)
+- [N6087: an admin in camp who set a group's timer could post nothing there](N6087-group-timer-holds-carried-posts.md)
+- [N6088: after one cut of its link, `courier carry` did not dial again in time](N6088-one-cut-stalls-carry.md)
+- [N6089: one `carry` during a swarm's outage lost the trip](N6089-outage-spends-the-trip.md)
+- [N6090: the later of two drivers' files was ignored](N6090-second-drivers-mail-is-ignored.md)
+- [N6091: small files waited behind large or refused ones](N6091-small-files-wait-behind-large-ones.md)
+- [N6092: one flipped bit in a length lost all the mail after it](N6092-one-bad-byte-loses-the-trip.md)
+- [N6093: `pack` silently replaced another worker's file](N6093-pack-replaces-anothers-file.md)
+- [N6094: the app miscounted photos in both directions](N6094-app-miscounts-carried-photos.md)
+- [N6096: on a slow link a backup without the sign-outs was called whole](N6096-backup-lacks-sign-outs.md)
+- [N6097: an upgrade that also removed hosts left the network down](N6097-new-level-strands-removed-hosts.md)
+- [N6098: a new level began without `--yes`](N6098-new-level-without-yes.md)
+- [N6099: a bad build reached every host that had a node to start](N6099-bad-build-reaches-every-host.md)
+- [N6100: `fleet apply` never restarted hosts whose addresses had changed](N6100-new-addresses-are-never-applied.md)
+- [N6101: `fleet apply` started and retired the same node](N6101-apply-retires-the-node-it-started.md)
+- [N6102: the status said more than it knew](N6102-status-gives-false-all-clears.md)
+- [N6103: a fresh system with its old data disk stopped every plan](N6103-fresh-system-with-an-old-disk.md)
+- [N6104: a link that was lost in an upload locked every host for two hours](N6104-lost-link-locks-every-host.md)
+- [N6105: a changed port or site stopped a node, or every later `apply`](N6105-ports-and-sites-stop-apply.md)
+- [N6106: a login that printed with no line end broke `fleet`](N6106-login-that-prints.md)
+- [N6107: after a brief forced raise, a retention that did not fit was taken without a word](N6107-retention-without-room-passes.md)
+- [N6108: a backup on exFAT was said to lack keys that it had](N6108-backup-on-a-stick-lacks-its-keys.md)
+- [N6300: a board was dated after a call for help that it lacked](N6300-board-dated-after-a-sleep.md)
+- [N6301: on a second device, commands without a number meant a replaced call](N6301-commands-mean-a-replaced-call.md)
+- [N6302: a former poster was offered a withdrawal that was refused](N6302-former-poster-is-offered-a-change.md)
+- [N6340: the time stamps of all shards stopped mail, with no fault](N6340-stamps-stop-an-idle-network.md)
+- [N6341: a minute after one member of six went off, all mail stopped](N6341-a-minute-of-absence-stops-mail.md)
+- [N6343: a directory that was restored in mid-growth made two swarms swap hosts](N6343-restored-directory-swaps-swarms.md)
+- [N6345: with a host off in mid-growth, the map did not follow the moves](N6345-map-does-not-follow-moves.md)
+- [N6362: with two fast clocks, an earlier correction beat a later one](N6362-two-fast-clocks.md)
+- [N6363: a withdrawal hid an earlier message with the same label](N6363-withdrawal-hides-an-earlier-use-of-a-label.md)
+- [N6364: receipts for a repeat never showed](N6364-receipts-of-a-hidden-repeat.md)
+- [N6365: a board listed somebody who had left before the call](N6365-board-lists-somebody-who-had-left.md)
+- [N6367: a lost post never went again if its correction was cancelled](N6367-cancelled-correction-leaves-a-lost-post.md)
+- [N6369: a thief's withdrawal kept a file from its reader](N6369-thiefs-withdrawal-keeps-a-file-away.md)
+- [N6370: with two slow clocks, an earlier order was posted again on top of a later one](N6370-two-slow-clocks-put-an-earlier-order-on-top.md)
+- [N6371: a lost order never went again if a correction of it waited and was cancelled](N6371-cancelled-correction-leaves-an-order-lost.md)
+- [N6372: a loss took the position of a call for help that was later given a note](N6372-loss-takes-an-earlier-position.md)
+- [N6373: `search` no longer found an order that had been closed](N6373-search-misses-a-closed-order.md)
+- [N6380: a member whose disk hung or was full handed its shards over two at a time](N6380-hung-disk-keeps-its-shards.md)
+- [N6381: settings that only the nodes' group could read stopped `fleet`](N6381-group-readable-settings-stop-fleet.md)
+- [N6382: on full disks, a repeat of a stored message was called refused](N6382-full-disks-call-saved-mail-refused.md)
+- [N6384: one full disk refused its shards' mail until it had handed them over](N6384-one-full-disk-refuses-mail.md)
+- [N6460: a crash lost the end of a log while it was being copied out](N6460-crash-loses-the-end-of-a-log.md)
+- [N6461: after a loss, the questions between hundreds of shards kept slow disks full for good](N6461-questions-to-mirrors-never-end.md)
+- [K51: mail from before a sign-out or a revocation can lose its name](K51-earlier-mail-loses-its-name.md)
 - [N5120: the lab could not write the whole fleet's book](N5120-lab-drops-rows-of-the-book.md)
 - [N4941: the lab wrote a worker's own post down ahead of an earlier one](N4941-lab-delivers-an-own-post-early.md)
 - [N2729: no mail moved through a SOCKS proxy at the far end of a long link](N2729-far-proxy-on-a-long-link.md)
@@ -70,8 +229,6 @@ Each entry argues why the rest is a limit.
 - [N1120: behind a proxy with a deep buffer, new mail waits for a backlog of texts](N1120-proxy-holds-a-backlog.md)
 - [N1122: after all relays have hung, a waiting send sits out minutes](N1122-sender-waits-after-a-hang.md)
 - [Before `new-history`, a later disk won an election and replaced newer mail](K4-later-disk-wins-without-new-history.md)
-- [`ok-to-stop` counted a member whose disk had hung, or whose file had been overwritten](K15-unnoticed-bad-disk-counts.md)
-- [After some restores a shard waits for the operator](K20-shard-waits-for-the-operator.md)
 - [K42: strangers' text had no disk budget, and files were delivered untried](K42-strangers-text-has-no-budget.md)
 - [N1102: while hundreds of nodes are silently dead, relays are slow to link to a member that restarts](N1102-dead-nodes-delay-links.md)
 - [N1121: after a swarm's outage, a follower believes a middle that is cut off from storage](N1121-follower-believes-a-cut-off-middle.md)
@@ -451,18 +608,6 @@ Each entry argues why the rest is a limit.
 - [N1270: mail that `fetch` had printed was new to a library program](N1270-printed-mail-is-new-to-a-program.md)
 - [A drop took an invitation before its group was on the list](drop-takes-an-unlisted-invitation.md)
 - [N1300: a request that was lost on TCP never timed out](N1300-lost-request-on-tcp-never-times-out.md)
-
-## Bugs of 0.5.0
-
-| Found | Fixed | Partly fixed | Open |
-|---|---|---|---|
-| By the search of 0.5.0 | 55 | 10 | 0 |
-| Since | 248 | 13 | 13 |
-
-The older bugs above are not counted. Fixes caused 79 of the new ones: N2061, N2203, N2204, N2205, N2206, N2207, N2208, N2220, N2222, N2223, N2224, N2226, N2227, N2320, N2340, N2344, N2401, N2425, N2429, N2430, N2435, N2442, N2481, N2500, N2502, N2503, N2506, N2520, N2521, N2522, N2523, N2540, N2541, N2542, N2543, N2544, N2560, N2561, N2562, N2641, N2660, N2661, N2701, N2743, N2744, N2746, N2747, N2760, N2780, N2781, N2782, N2783, N2800, N2801, N2802, N2805, N2820, N2822, N2824, N2840, N2900, N2921, N3201, N3220, N3221, N3222, N3223, N3224, N3280, N3281, N3340, N3360, N3361, N3362, N3363, N3364, N3380, N3382 and N3400. There are also [leads that are not traced](../checks/leads-after-0.5.0.md), and [what the fixes cost](../checks/cost-of-the-fixes.md). The same mistakes were sought elsewhere in [swarms](../checks/other-places-swarms.md), [devices](../checks/other-places-devices.md), [groups](../checks/other-places-groups.md), [operations](../checks/other-places-operator.md) and [the web app and files](../checks/other-places-links.md).
-
-**Open**
-
 - [N2748: a second returning member revives mail that was handed over and has expired](N2748-second-member-revives-mail.md)
 - [N2901: a restore of every node loses a name's move](N2901-restore-loses-a-names-move.md)
 - [N2920: after a restore, a returning member does not hand over the mail of its last seconds](N2920-last-seconds-are-not-handed-over.md)
@@ -472,14 +617,8 @@ The older bugs above are not counted. Fixes caused 79 of the new ones: N2061, N2
 - [N3226: members' timers differ if an admin steps down before posting](N3226-timer-differs-after-stepping-down.md)
 - [N3228: a deleted answer's note and position go again after a loss](N3228-deleted-answer-keeps-its-position.md)
 - [N3360: a second loss revives expired mail from a log that had been handed over](N3360-second-loss-revives-what-a-member-offered.md)
-
-**Partly fixed**
-
 - [N1806: a returning member handed over mail that had expired](N1806-returning-member-revives-expired-mail.md)
 - [N1820: a restored backup sent to a name's former address](N1820-backup-sends-to-former-address.md)
-- [N1825: a seized device's timer erased other people's mail](N1825-thiefs-timer-erases-answers.md)
-- [N1832: mail that was sent during a sign-out was printed as a thief's](N1832-own-mail-called-signed-out.md)
-- [N1835: small faults of backups and linked devices](N1835-small-faults-of-backups-and-links.md)
 - [N1847: posts are sealed to a device that their author knows to be shut out](N1847-posts-sealed-to-shut-out-device.md)
 - [N2103: restore revives expired mail](N2103-restore-revives-expired-mail.md)
 - [N2661: a check of names showed a storage node who was sending](N2661-check-of-names-shows-the-sender.md)
@@ -487,11 +626,7 @@ The older bugs above are not counted. Fixes caused 79 of the new ones: N2061, N2
 - [N2706: a hand-over discarded the posts of a group that had changed over 64 times](N2706-busy-groups-posts.md)
 - [N2782: a name that a newly added device on 0.5.0 moved raised no flag](N2782-old-device-moves-a-name-unflagged.md)
 - [N2821: outsiders post to a revoked member who enrolled after joining](N2821-late-enrolment-goes-untold.md)
-- [N2903: a timer or block from a fast clock beat a later one on another device](N2903-fast-clock-beats-a-later-decision.md)
 - [N3227: a registrar's other device enrolled it in another organisation](N3227-registrars-other-device-enrols-it-elsewhere.md)
-
-**Fixed**
-
 - [N1801: a second loss hid the first](N1801-second-loss-hides-the-first.md)
 - [N1802: after a loss, a signed-out device read and dropped mail while the mirror was paused](N1802-loss-opens-a-locked-mailbox.md)
 - [N1803: the loss of the only swarm undid a sign-out](N1803-only-swarms-loss-undoes-sign-out.md)
@@ -555,7 +690,6 @@ The older bugs above are not counted. Fixes caused 79 of the new ones: N2061, N2
 - [N2105: a mirror that was briefly full never took a lock](N2105-full-mirror-undoes-sign-out.md)
 - [N2106: after seconds of full disks, a removal stayed undone for an hour](N2106-full-mirror-stalls-removal.md)
 - [N2107: `sync` exited with 5 when a batch of copies half fitted](N2107-half-fitting-copies-stall-sync.md)
-- [N2108: each restart of a leader put expiry off by up to 20 minutes](N2108-restarts-delay-expiry.md)
 - [N2109: a long text that went with a large file was empty on the sender's other device](N2109-long-text-empty-on-other-device.md)
 - [N2120: a backup restored nothing from a long caption on](N2120-backup-ends-at-long-caption.md)
 - [N2121: a long text whose file was deleted stopped a linked device](N2121-long-caption-stops-copies.md)
@@ -797,9 +931,6 @@ The older bugs above are not counted. Fixes caused 79 of the new ones: N2061, N2
 - [N3400: a long text that went again alone was hidden, if its head had survived and a part had not](N3400-damaged-part-hides-a-long-text.md)
 - [N4041: the scripts' skipped days aged no mail](N4041-skipped-days-age-no-mail.md)
 - [N4200: where UDP is policed, a worker now and then stayed with QUIC for a minute longer](N4200-unconfirmed-win-of-tcp.md)
-
-## Bugs of 0.6.0, and of the work since
-
 - [N4008: a queued revocation was listed as "revoked"](N4008-queued-revocation-listed-as-done.md)
 - [N4009: a deputy could take all-staff from the registrar](N4009-deputy-takes-all-staff.md)
 - [N4012: with its swarm and every device lost, a saved post never arrived](N4012-restored-group-loses-saved-post.md)
@@ -839,7 +970,6 @@ The older bugs above are not counted. Fixes caused 79 of the new ones: N2061, N2
 - [N4361: nodes that share a disk each counted all its room](N4361-shared-disk-counted-many-times.md)
 - [N4780: a repair filled a disk to its last megabytes](N4780-repair-fills-a-disk.md)
 - [N4900: behind a full uplink, a waking follower waited for a crowd that only fetches](N4900-held-followers-wait-for-a-crowd.md)
-- [N4037: "safe" waited ten minutes, which is longer than a visit](N4037-safe-outlasts-a-visit.md)
 - [N4038: replacing a forgotten passphrase took the invite](N4038-passphrase-needs-the-invite.md)
 - [N4039, N4040: the check for locations reserved a gigabyte, and refused ordinary files](N4039-N4040-ordinary-files-are-refused.md)
 - [N4440: three buttons failed in every language but English](N4440-translated-request-names.md)
@@ -856,7 +986,6 @@ The older bugs above are not counted. Fixes caused 79 of the new ones: N2061, N2
 - [N4342: with no CPU to spare during a move, a follower had a text after 8 s](N4342-starved-member-pushes-late.md)
 - [N4520: a leader that hears its swarm ever later holds up its shard's sends](N4520-leader-that-hears-late-keeps-the-lead.md)
 - [N4341: after every node has stalled, a request can wait 15 s](N4341-one-request-waits-long-after-a-stall.md)
-- [N4488: a mailbox that is full of dropped mail does not warn its owner](N4488-full-by-dropped-mail-untold.md)
 - [N4580: a restored device cannot revise a message that was deleted before the backup](N4580-restored-device-cannot-revise-deleted.md)
 - [N4640: a guard's stall was taken for a network that cuts UDP flows](N4640-stall-taken-for-a-cut-flow.md)
 - [N4641: a sync trusted a revoked device for longer than in 0.6.0](N4641-sync-trusts-a-revoked-device.md)
@@ -872,7 +1001,15 @@ The older bugs above are not counted. Fixes caused 79 of the new ones: N2061, N2
 - [N5040: an order that no longer stood was listed as urgent mail](N5040-old-order-needs-you.md)
 - [N5070: four slips in an inventory passed `fleet plan`](N5070-inventory-slips-pass-the-plan.md)
 - [N5090: a loss silently dropped a text that another device had corrected](N5090-loss-drops-a-text-corrected-elsewhere.md)
-
-## Without a number
-
 - [A catch-up said that no message was left](slices-hid-what-was-left.md)
+
+## Bugs of 0.5.0
+
+These counts are from before later fixes. Each entry is listed above, by its present status.
+
+| Found | Fixed | Partly fixed | Open |
+|---|---|---|---|
+| By the search of 0.5.0 | 55 | 10 | 0 |
+| Since | 248 | 13 | 13 |
+
+Older bugs are not counted. Fixes caused 79 of the new ones: N2061, N2203, N2204, N2205, N2206, N2207, N2208, N2220, N2222, N2223, N2224, N2226, N2227, N2320, N2340, N2344, N2401, N2425, N2429, N2430, N2435, N2442, N2481, N2500, N2502, N2503, N2506, N2520, N2521, N2522, N2523, N2540, N2541, N2542, N2543, N2544, N2560, N2561, N2562, N2641, N2660, N2661, N2701, N2743, N2744, N2746, N2747, N2760, N2780, N2781, N2782, N2783, N2800, N2801, N2802, N2805, N2820, N2822, N2824, N2840, N2900, N2921, N3201, N3220, N3221, N3222, N3223, N3224, N3280, N3281, N3340, N3360, N3361, N3362, N3363, N3364, N3380, N3382 and N3400. There are also [leads that are not traced](../checks/leads-after-0.5.0.md), and [what the fixes cost](../checks/cost-of-the-fixes.md). The same mistakes were sought elsewhere in [swarms](../checks/other-places-swarms.md), [devices](../checks/other-places-devices.md), [groups](../checks/other-places-groups.md), [operations](../checks/other-places-operator.md) and [the web app and files](../checks/other-places-links.md).
