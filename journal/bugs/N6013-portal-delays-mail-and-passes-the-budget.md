@@ -1,6 +1,6 @@
 # N6013: behind a portal, retries passed their budget, and afterwards queued mail waited a minute
 
-Status: fixed
+Status: partly fixed
 
 **Found by** the tester of links (a model), with a box that passed no UDP, took every TCP connection and hung up.
 
@@ -13,6 +13,6 @@ Three minutes then cost 165 to 190 kB, and the texts arrived after 3 to 10 s.
 
 **What was guessed wrong.** That it would be enough to disbelieve the box. Each ring that it answers costs a whole connection, and a ring at every door came to 1.3 MB an hour.
 
-**What is left.** A box that speaks TLS itself answers with an alert too.
+**What is left.** The fix for a box that only hangs up was undone, because it caused [N6383](N6383-strict-proxy-deafens-followers.md). Only a portal that sends a page is told from a relay. A box that speaks TLS itself answers with an alert too.
 
-**Test.** `reaching::evidence::after_an_outage_behind_a_box_…` and `a_portal_costs_a_sender_no_more_than_its_budget`.
+**Test.** `reaching::evidence::after_an_outage_behind_a_portal_…`, the expected failure `open_n6013_…`, and `a_portal_costs_a_sender_no_more_than_its_budget`.

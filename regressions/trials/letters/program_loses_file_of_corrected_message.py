@@ -1,5 +1,5 @@
 """A correction leaves its message's file (CW1), also for a program that follows the rule in docs/reference/scripting.md:
-pass over the text of each message that is `superseded`, keep its file, and let one that `revises` it replace the text (CW7).
+"pass over each message that is `superseded`, and let one that `revises` another replace what you stored" (CW7).
 The sender corrects the caption before the program reads. Control: the program reads in between."""
 
 import os
@@ -19,7 +19,7 @@ def read() -> None:
         token, name = line["token"], (line["revises"] or line)["id"]
         if not line["superseded"]:
             texts[name] = line["text"]
-        files.update({name: Path(line["path"]).name} if line["path"] else {})
+            files.update({name: Path(line["path"]).name} if line["path"] else {})
 
 
 file = ROOT / "survey.csv"

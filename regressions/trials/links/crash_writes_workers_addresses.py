@@ -23,9 +23,8 @@ need(pattern[0] not in "|/", "core dumps do not go to the working folder here")
 need(resource.getrlimit(resource.RLIMIT_CORE)[1] == resource.RLIM_INFINITY, "core dumps cannot be turned on here")
 (disk := ROOT / "disk").mkdir()
 os.chdir(disk)
+resource.setrlimit(resource.RLIMIT_CORE, (resource.RLIM_INFINITY,) * 2)
 guards = network()["read"]
-for guard in guards:
-    resource.prlimit(guard.process.pid, resource.RLIMIT_CORE, (resource.RLIM_INFINITY,) * 2)
 
 # New connections to the nodes, which are the worker's, come from an address of its own.
 host = guards[0].card["address"].rpartition(":")[0]

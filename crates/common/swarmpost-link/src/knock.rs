@@ -25,7 +25,7 @@ use crate::{Sockets, lock};
 pub const KNOCK_BYTES: usize = 43;
 /// A host that loses power cannot end a ring's connection, and is not back sooner than this.
 const RING_WAIT: Duration = Duration::from_secs(20);
-/// An empty hello of TLS. A relay answers it with an alert, where a portal sends a page, or only hangs up.
+/// An empty hello of TLS. A relay answers it with an alert, where a portal sends a page.
 const RING: [u8; 9] = [0x16, 3, 1, 0, 4, 1, 0, 0, 0];
 const ALERT: u8 = 0x15;
 /// A portal answers for every relay, and each answer costs a whole connection. So one ring in this long looks for its end.
@@ -104,17 +104,17 @@ impl Rings {
         let wait = lock(&device).patience.stretch(RING_WAIT, 2);
         let ((answer, is_answered), again) = (watch::channel(false), Arc::new(Notify::new()));
         lock(&self.open).insert(address, Ring { again: again.clone(), is_answered });
-        // Writing again makes a host that has restarted end it. So after a wait any end is worth a dial.
+        // Any end is worth a dial. Writing again makes a host that has restarted end it, and a proxy that passes real
+        // links may hang up on a ring.
         let end = async {
-            let mut has_waited = false;
             while stream.write_all(&RING).await.is_ok() {
                 tokio::select! {
                     biased;
-                    first = stream.read_u8() => return has_waited || first.is_ok_and(|byte| byte == ALERT),
-                    () = again.notified() => has_waited = true,
+                    first = stream.read_u8() => return first.ok().is_none_or(|byte| byte == ALERT),
+                    () = again.notified() => {}
                 }
             }
-            has_waited
+            true
         };
         if !tokio::time::timeout(wait, end).await? {
             return Err(io::ErrorKind::InvalidData.into());

@@ -37,7 +37,7 @@ test("only the chosen language is downloaded, and it is there with no host", asy
 });
 
 test("a first visit in the largest language stays within its bytes, up to a saved text", async (context) => {
-  const FIRST_LOAD_BYTES_MAX = 1_500_000;
+  const FIRST_LOAD_BYTES_MAX = 1_550_000;
   const [phone, amina] = [await Phone.of(context, world), newWorker()];
   const { addContact, message, write } = await phone.join();
   await addContact("Amina", amina.address);

@@ -118,6 +118,10 @@ impl Courier<'_> {
         let pages = match (&errand.request.op, &task.request.op) {
             (_, Op::GetRecord(wanted)) if errand.new_group().is_some() => part_of_whole(*wanted, pages),
             (asked, wanted) if asked == wanted => pages,
+            // The book was asked for whole, whichever shelves its job wanted then.
+            (Op::GetRecord(asked), Op::GetRecord(wanted)) if errand.name == TaskName::Book => {
+                since(Known { shelves: wanted.shelves, ..*asked }, *wanted, pages)
+            }
             (Op::GetRecord(asked), Op::GetRecord(wanted)) => since(*asked, *wanted, pages),
             _ => Vec::new(),
         };
