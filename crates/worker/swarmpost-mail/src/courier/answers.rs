@@ -70,6 +70,12 @@ impl Answer {
     }
 }
 
+impl Errand {
+    fn is_own_book(&self) -> bool {
+        matches!(self, Self::Record(record) if record.name == TaskName::Book)
+    }
+}
+
 impl Courier<'_> {
     /// Takes the `answers` in the file called `name`. It `has_map` if it has brought a true one.
     pub fn take(
@@ -82,6 +88,13 @@ impl Courier<'_> {
     ) -> Result<Opened> {
         let (tx, mut state) = (self.0, self.state()?);
         let mut trip = TRIPS.get(tx, name)?.ok_or(CourierError::NotOurs)?;
+        let asked = answers.iter().filter_map(|answer| trip.errands.get(answer.onion)?.as_ref());
+        if asked.filter(|asked| asked.is_answered).any(|asked| asked.errand.is_own_book()) {
+            // A second driver's copy may have later mail, and so later revocations.
+            tx.staff().read_book_again()?;
+        }
+        let claimed = self.claimed_sign_outs()?;
+        let is_overtaken = tx.incoming().complete_to(&tx.identity().mailbox())? > Some(trip.packed_at);
         let heard = Vec::from_iter(
             answers
                 .iter()
@@ -103,6 +116,9 @@ impl Courier<'_> {
                 None => {}
             }
         }
+        if is_overtaken {
+            self.undate_sign_outs(&claimed)?;
+        }
         let has_book = heard.iter().any(|(it, _)| matches!(it, Errand::Record(record) if record.is_book()));
         self.take_news(&trip, &mut state, has_book, &up_to_date, &ended)?;
         if !were_books_latest {
@@ -114,7 +130,7 @@ impl Courier<'_> {
         }
         for answer in answers.iter().filter(|answer| answer.is_whole) {
             let Some(open) = trip.errands.get_mut(answer.onion) else { continue };
-            open.take_if(|asked| asked.errand.read().is_none());
+            open.take_if(|asked| asked.errand.read().is_none() && !asked.errand.is_own_book());
             if let Some(asked) = open {
                 (asked.keys, asked.is_answered) = (answer.other_keys.clone(), true);
                 if let Errand::Mailbox { key, .. } = &mut asked.errand {

@@ -26,6 +26,21 @@ impl Courier<'_> {
         tx.set_setting(CLAIMED, &claimed)
     }
 
+    /// Whose word has come, and whose lock has not.
+    pub(super) fn claimed_sign_outs(self) -> Result<Vec<Address>> {
+        Ok(self.0.setting(CLAIMED)?.unwrap_or_default().into_keys().collect())
+    }
+
+    /// Word in a file that a later read has overtaken is older than that read, so any of that person's mail may be the
+    /// thief's. The word of those that were `known` before the file keeps its date.
+    pub(super) fn undate_sign_outs(self, known: &[Address]) -> Result<()> {
+        let Some(mut claimed) = self.0.setting(CLAIMED)? else { return Ok(()) };
+        for (_, since) in claimed.iter_mut().filter(|(person, _)| !known.contains(person)) {
+            *since = WallTime::default();
+        }
+        self.0.set_setting(CLAIMED, &claimed)
+    }
+
     /// Hears that a person's lock has been read.
     pub(crate) fn hear_lock(self, person: &Address) -> Result<()> {
         let mut claimed = self.0.setting(CLAIMED)?.unwrap_or_default();

@@ -86,6 +86,8 @@ impl SafetyCalls<'_> {
     /// The same for all calls that wait for an answer, or else those that were last answered. Returns their numbers.
     pub fn answer_current(self, answer: &Answer) -> Result<Vec<u32>> {
         let (mut open, mut answered, mut ended) = (Vec::new(), Vec::new(), None);
+        // The last call whose order stood, unanswered, when the worker was moved out of its group.
+        let mut left_standing = None;
         for call in self.all()? {
             let shown = self.describe(&call)?;
             if shown.open {
@@ -96,6 +98,9 @@ impl SafetyCalls<'_> {
                     && self.is_heeded(&call)?
                 {
                     ended.get_or_insert(call.number);
+                    if !shown.closed && shown.replaced_by.is_none() {
+                        left_standing = left_standing.max(Some(call.number));
+                    }
                 }
                 answered.extend(call.answers.in_force().map(|given| (call.number, given.clone())));
             }
@@ -108,7 +113,9 @@ impl SafetyCalls<'_> {
         // An answer that only spread to a call has no details.
         let likeliest = answered.iter().rev().max_by_key(|(_, given)| (given.at, given.has_details()));
         let ends_every_need = open.is_empty() && !answer.needs_help;
-        let choices = [open, last, Vec::from_iter(likeliest.map(|it| it.0).or(ended))];
+        let left_standing = left_standing.filter(|number| answered.iter().all(|it| it.0 < *number));
+        let choices =
+            [open, Vec::from_iter(left_standing), last, Vec::from_iter(likeliest.map(|it| it.0).or(ended))];
         let meant = self.answer_each(
             choices.into_iter().find(|it| !it.is_empty()).unwrap_or_default(),
             answer,
