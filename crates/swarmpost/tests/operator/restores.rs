@@ -2,6 +2,7 @@
 
 use std::io::{self, Write};
 use std::net::{SocketAddr, TcpStream};
+use std::time::{Duration, Instant};
 use std::{fs, process::Command};
 
 use super::chores::{DIRECTORY, RELAYS, STORAGE};
@@ -145,7 +146,18 @@ fn every_node_changes_its_address_at_once() {
     // The list outlives a restart, and reaches the node that was off.
     site.switch_off(1..=13);
     site.start(ALL);
-    site.until("network status", "Healthy");
+    // Until the new cards are admitted, the map sends workers to the guards' old addresses. Nothing else may be wrong.
+    let start = Instant::now();
+    loop {
+        let status = site.run("network status").out;
+        let mut faults = status.lines().filter(|line| line.starts_with('!'));
+        let has_answered = status.starts_with("Healthy") || status.starts_with("Degraded");
+        if has_answered && faults.all(|fault| fault.contains("guard answers at its address for workers")) {
+            break;
+        }
+        assert!(start.elapsed() < Duration::from_secs(60), "the nodes never found each other: {status}");
+        std::thread::sleep(Duration::from_millis(200));
+    }
     site.ok("network renumber new-cards");
     site.settle();
     assert!(ALL.into_iter().all(|node| site.listed_address(node) == site.address(node, 1)));
