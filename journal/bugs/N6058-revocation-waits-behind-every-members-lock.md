@@ -1,6 +1,6 @@
 # N6058: a revocation waited behind the reading of every member's lock
 
-Status: fixed
+Status: partly fixed
 
 **Found by** the tester of sizes (a model).
 

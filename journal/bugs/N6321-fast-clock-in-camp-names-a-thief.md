@@ -10,4 +10,4 @@ Status: open
 
 **Fix to try.** Note a place in the mailbox, or the swarm's date of the last item before the file. No date from the device may enter that comparison. No fix has been tried.
 
-**Test.** `regressions/trials/staff/fast_clock_in_camp_names_a_thiefs_mail` shows it.
+**Test.** `regressions/trials/courier/fast_clock_in_camp_names_a_thiefs_mail` shows it.

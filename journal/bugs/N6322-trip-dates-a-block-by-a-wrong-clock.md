@@ -10,4 +10,4 @@ Status: open
 
 **Fix to try.** Leave a decision undated until an answer has a time. Asking for the time by courier would not help, since it is days old when it arrives. No fix has been tried.
 
-**Test.** `regressions/trials/staff/courier_trip_dates_a_decision_by_the_wrong_clock` shows it.
+**Test.** `regressions/trials/courier/courier_trip_dates_a_decision_by_the_wrong_clock` shows it.

@@ -10,4 +10,4 @@ Status: partly fixed
 
 **Fix to try.** The old keys are now erased at the first `pack`. What is left is to carry the dates over from the old setting. 0.7.0's date could be too late for a group, so it must not be copied to every mailbox. That has not been tried.
 
-**Test.** `regressions/trials/staff/upgrade_forgets_the_couriers_trips` showed it, and needs `SWARMPOST_0_7`. No run of it since that change is recorded.
+**Test.** `regressions/trials/courier/upgrade_forgets_the_couriers_trips` showed it, and needs `SWARMPOST_0_7`. No run of it since that change is recorded.

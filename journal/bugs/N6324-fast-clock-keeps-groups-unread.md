@@ -10,4 +10,4 @@ Status: open
 
 **Fix to try.** Pick the mailboxes that were asked for longest ago. That alone leaves the false date, so also distrust the device's dates once a member's time shows that its clock is ahead. No fix has been tried.
 
-**Test.** `regressions/trials/staff/fast_clock_keeps_groups_from_their_turn` shows it.
+**Test.** `regressions/trials/courier/fast_clock_keeps_groups_from_their_turn` shows it.

@@ -10,4 +10,4 @@ Status: open
 
 **Fix to try.** Date the answers about records. Call a colleague's mail `unchecked` if it was saved well after the book was read. That needs some slack, or an ordinary trip's mail would lose its names. No fix has been tried.
 
-**Test.** `regressions/trials/staff/second_carry_brings_mail_without_its_revocation` shows it.
+**Test.** `regressions/trials/courier/second_carry_brings_mail_without_its_revocation` shows it.

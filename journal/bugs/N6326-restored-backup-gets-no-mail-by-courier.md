@@ -10,4 +10,4 @@ Status: open
 
 **Fix to try.** Have a file read such a lock and end the restore on that answer, or have it carry the offer. Test a contact's lock after a loss too, since that can wait in the same state. No fix has been tried.
 
-**Test.** `regressions/trials/staff/restored_backup_gets_no_mail_by_courier` shows it.
+**Test.** `regressions/trials/courier/restored_backup_gets_no_mail_by_courier` shows it.

@@ -1,6 +1,6 @@
 # N6360: a moved worker's note and position go to the caller of an old, closed call
 
-Status: open
+Status: fixed, and never released
 
 **Found by** a tester of the fixes (a model).
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause,** from reading. `answer_current` no longer counts an ended call as open. It prefers any call that was answered before, however old.
 
-**Fix to try.** Prefer an ended call that is later than the last answer. A bare "safe" needs the same rule, and must still end every call for help. No fix has been tried.
+**Fix.** An order that still stood when the worker was moved out, and that came after every call that they have answered, takes an answer that names no call. It costs nothing.
 
-**Test.** `regressions/trials/fixes/moved_workers_position_goes_to_an_old_caller` shows it.
+**Test.** `regressions/trials/fixes/moved_workers_position_goes_to_an_old_caller`, on real processes. It has no simulated test yet.

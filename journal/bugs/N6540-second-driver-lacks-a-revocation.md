@@ -1,6 +1,6 @@
 # N6540: a second driver's copy brings a revoked device's mail without the revocation
 
-Status: open
+Status: fixed, and never released
 
 **Found by** a tester of the fixes (a model).
 
@@ -8,6 +8,8 @@ Status: open
 
 **Cause,** from reading. After the first copy, `Courier::take` keeps only the errands that read mail. So it takes the second copy's mail, and ignores its book.
 
-**Fix to try.** Keep the errands for the book and the locks too, or call such mail `unchecked`. An older copy that is opened last must not put an older book back. [N6325](N6325-second-carry-lacks-a-revocation.md) is much like it. No fix has been tried.
+**Fix.** The errand for the worker's own staff list stays open too, and a second answer to it is taken like a later file's. Other organisations' lists and locks are still taken only from the first copy.
 
-**Test.** `regressions/trials/fixes/second_driver_brings_mail_without_its_revocation` shows it.
+**Cost.** After a second copy, queued posts wait for the staff list once more.
+
+**Test.** `regressions/trials/courier/second_driver_brings_mail_without_its_revocation`, on real processes. It has no simulated test yet.

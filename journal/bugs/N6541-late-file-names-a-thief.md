@@ -1,6 +1,6 @@
 # N6541: a late file shows a thief's mail under its owner's name
 
-Status: open
+Status: fixed, and never released
 
 **Found by** a tester of the fixes (a model).
 
@@ -8,6 +8,8 @@ Status: open
 
 **Cause,** from reading. `hear_sign_out` doubts only mail that was saved after the date up to which mail is complete. The later file had moved that date past the thief's text.
 
-**Fix to try.** Judge a late page from where its own read began. That must not be a date by the device's clock, or [N6321](N6321-fast-clock-in-camp-names-a-thief.md) applies here too. No fix has been tried.
+**Fix.** If a later read has overtaken a file, its word of a sign-out puts all of that person's mail in doubt until their lock has been read.
 
-**Test.** `regressions/trials/fixes/late_file_names_a_thief` shows it.
+**Cost.** Their earlier mail has no name for one trip. Whether a file was overtaken goes by the device's clock, as in [N6321](N6321-fast-clock-in-camp-names-a-thief.md).
+
+**Test.** `regressions/trials/courier/late_file_names_a_thief`, on real processes. It has no simulated test yet.

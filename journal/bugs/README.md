@@ -11,7 +11,6 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [N6057: the page says "revoked" too soon, and a signed-out device takes a revocation](N6057-page-says-revoked-too-soon.md)
 - [N6080: a WebM recording that names a place is refused for the wrong reason](N6080-located-webm-is-refused-wrongly.md)
 - [N6081: the Arabic app shows English, and banners crowd out the messages](N6081-english-names-and-crowded-banners.md)
-- [N6320: a courier's second file loses its revocations](N6320-second-file-loses-revocations.md)
 - [N6321: with a fast clock, mail by courier from a thief bears its owner's name](N6321-fast-clock-in-camp-names-a-thief.md)
 - [N6322: a courier's trip dates a block by the device's wrong clock](N6322-trip-dates-a-block-by-a-wrong-clock.md)
 - [N6324: with a fast clock, some groups are never read by courier](N6324-fast-clock-keeps-groups-unread.md)
@@ -20,23 +19,22 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [N6342: one cut link stops all of a swarm's repairs and moves](N6342-one-cut-link-stops-every-move.md)
 - [N6344: a node that keeps restarting never changes its onion key](N6344-restarts-keep-an-onion-key.md)
 - [N6346: one full disk keeps a new member from getting its shards](N6346-full-disk-stops-a-new-member.md)
-- [N6360: a moved worker's note and position go to the caller of an old, closed call](N6360-position-goes-to-an-old-caller.md)
 - [N6361: the upgrade from 0.7.0 can take a standing order off members' screens](N6361-upgrade-takes-an-order-off.md)
 - [N6368: a position that "safe" had ended comes back with a new call for help](N6368-ended-position-comes-back.md)
-- [N6383: behind a proxy that checks TLS hellos, followers stay deaf after an outage](N6383-strict-proxy-keeps-followers-deaf.md)
 - [N6385: with `node.toml` lost, `fleet apply` takes a node's own port for another program's](N6385-lost-settings-blame-another-program.md)
 - [N6440: a device that has never heard of an ID cannot go back to its first words](N6440-first-words-from-a-device-that-never-heard.md)
-- [N6540: a second driver's copy brings a revoked device's mail without the revocation](N6540-second-driver-lacks-a-revocation.md)
-- [N6541: a late file shows a thief's mail under its owner's name](N6541-late-file-names-a-thief.md)
 - [A read guard can mark a mailbox's reader, and one node can guess from timing](K34-marking-and-timing.md)
 - [Retired directory keys can deceive a worker who missed the hand-over](K38-retired-directory-keys.md)
 - [A deleted message's `--id` can test a guess at its text](K43-deleted-id-tests-a-guess.md)
 - [A head's size can test a guess at its text](K43-guesses-at-a-text.md)
 - [Worker tests hid targets that the real transport misses](N521-targets-hidden-by-tests.md)
+- [N6542: in low-data mode a late file's attachment is thrown away, and is then said to wait](N6542-late-attachment-in-low-data-mode.md)
+- [N6543: after a sign-out whose answer was lost, a carried post is read on the stolen phone](N6543-cut-sign-out-gives-the-thief-a-post.md)
 
 ## Partly fixed
 
 - [N6012: the lab passed a run in which a crowd was never served](N6012-the-lab-passes-a-crowd-that-is-not-served.md)
+- [N6013: behind a portal, retries passed their budget, and afterwards queued mail waited a minute](N6013-portal-delays-mail-and-passes-the-budget.md)
 - [N6023: `accept-loss` took a time that grew with the square of the shards](N6023-accepted-loss-takes-minutes.md)
 - [N6024: during a slow `new-history`, the status advised accepting a loss](N6024-slow-recovery-advises-a-loss.md)
 - [N6026: after a loss, a restored registrar's revocation left its person reading](N6026-revocation-after-a-loss-leaves-its-person-reading.md)
@@ -45,7 +43,9 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [N6035: a refused lost text kept its sender's new mail out](N6035-refused-lost-text-keeps-new-mail-out.md)
 - [N6047: a full staff list stopped revocations](N6047-full-staff-list-stops-revocations.md)
 - [N6050: an earlier correction stayed in force if its device's clock was fast](N6050-fast-clock-keeps-an-earlier-correction.md)
+- [N6058: a revocation waited behind the reading of every member's lock](N6058-revocation-waits-behind-every-members-lock.md)
 - [N6063: a device that was behind could not go back to earlier words](N6063-earlier-words-from-a-device-that-is-behind.md)
+- [N6066: a file whose caption was corrected counted as gone](N6066-corrected-file-is-lost.md)
 - [N6076: the page drops an unsent attachment, and lists a cancelled message as sent](N6076-page-drops-an-attachment.md)
 - [N6082: mail in a late file was thrown away](N6082-late-file-is-thrown-away.md)
 - [N6095: some mail missed trips without a word](N6095-mail-misses-trips.md)
@@ -106,7 +106,6 @@ Each entry argues why the rest cannot be fixed.
 - [N6008: a guard that stalled for 200 ms at a time let in five workers a second](N6008-jittery-guard-lets-in-five-a-second.md)
 - [N6009: with about 200 long backlogs, a read guard threw connected followers out](N6009-full-guard-throws-followers-out.md)
 - [N6010: a device that had never had a map could not send while it was in line](N6010-new-device-cannot-send-in-line.md)
-- [N6013: behind a portal, retries passed their budget, and afterwards queued mail waited a minute](N6013-portal-delays-mail-and-passes-the-budget.md)
 - [N6014: a guard that aborted outside the shipped unit wrote workers' addresses into a core dump](N6014-crash-writes-workers-addresses.md)
 - [N6015: `fetch --timeout 6` gave up in line, though its guard was answering](N6015-fetch-times-out-in-line.md)
 - [N6016: after a power cut, 960 shards on slow disks never elected a leader](N6016-default-shards-never-elect.md)
@@ -140,14 +139,12 @@ Each entry argues why the rest cannot be fixed.
 - [N6052: a board counted somebody twice after `staff replace`](N6052-replaced-person-counted-twice.md)
 - [N6053: a post was held for a removal that was over](N6053-post-held-for-a-removal-that-was-over.md)
 - [N6055: correcting a replaced call gave members two orders](N6055-two-orders-from-one-caller.md)
-- [N6058: a revocation waited behind the reading of every member's lock](N6058-revocation-waits-behind-every-members-lock.md)
 - [N6059: inviting a large group took quadratic time](N6059-invitations-take-quadratic-time.md)
 - [N6060: `sync` sent no receipt for a correction if an answer was waiting](N6060-no-receipt-behind-an-answer.md)
 - [N6061: a block on another device lost half of a backlog](N6061-block-loses-half-a-backlog.md)
 - [N6062: a block in mid catch-up called a sound store damaged](N6062-block-calls-the-store-damaged.md)
 - [N6064: `withdraw` exited with 0, and the reader kept the words](N6064-one-message-with-several-names.md)
 - [N6065: a change that never arrived was shown as done, and repeating it sent nothing](N6065-a-change-that-never-arrived-counts.md)
-- [N6066: a file whose caption was corrected counted as gone](N6066-corrected-file-is-lost.md)
 - [N6067: the Rust library sent a withdrawn message](N6067-library-sends-a-withdrawn-message.md)
 - [N6068: "Delivered" was shown for a file that no device had had](N6068-delivered-for-a-file-nobody-had.md)
 - [N6069: beside Arabic, the page drew a position or a telephone number backwards](N6069-numbers-turn-round-beside-arabic.md)
@@ -188,10 +185,12 @@ Each entry argues why the rest cannot be fixed.
 - [N6300: a board was dated after a call for help that it lacked](N6300-board-dated-after-a-sleep.md)
 - [N6301: on a second device, commands without a number meant a replaced call](N6301-commands-mean-a-replaced-call.md)
 - [N6302: a former poster was offered a withdrawal that was refused](N6302-former-poster-is-offered-a-change.md)
+- [N6320: a courier's later file lost its revocations](N6320-second-file-loses-its-revocations.md)
 - [N6340: the time stamps of all shards stopped mail, with no fault](N6340-stamps-stop-an-idle-network.md)
 - [N6341: a minute after one member of six went off, all mail stopped](N6341-a-minute-of-absence-stops-mail.md)
 - [N6343: a directory that was restored in mid-growth made two swarms swap hosts](N6343-restored-directory-swaps-swarms.md)
 - [N6345: with a host off in mid-growth, the map did not follow the moves](N6345-map-does-not-follow-moves.md)
+- [N6360: a moved worker's note and position go to the caller of an old, closed call](N6360-position-goes-to-an-old-caller.md)
 - [N6362: with two fast clocks, an earlier correction beat a later one](N6362-two-fast-clocks.md)
 - [N6363: a withdrawal hid an earlier message with the same label](N6363-withdrawal-hides-an-earlier-use-of-a-label.md)
 - [N6364: receipts for a repeat never showed](N6364-receipts-of-a-hidden-repeat.md)
@@ -205,6 +204,7 @@ Each entry argues why the rest cannot be fixed.
 - [N6380: a member whose disk hung or was full handed its shards over two at a time](N6380-hung-disk-keeps-its-shards.md)
 - [N6381: settings that only the nodes' group could read stopped `fleet`](N6381-group-readable-settings-stop-fleet.md)
 - [N6382: on full disks, a repeat of a stored message was called refused](N6382-full-disks-call-saved-mail-refused.md)
+- [N6383: behind a proxy that checks TLS hellos, followers stayed deaf for minutes after an outage](N6383-strict-proxy-deafens-followers.md)
 - [N6384: one full disk refused its shards' mail until it had handed them over](N6384-one-full-disk-refuses-mail.md)
 - [N6460: a crash lost the end of a log while it was being copied out](N6460-crash-loses-the-end-of-a-log.md)
 - [N6461: after a loss, the questions between hundreds of shards kept slow disks full for good](N6461-questions-to-mirrors-never-end.md)
@@ -1002,6 +1002,8 @@ Each entry argues why the rest cannot be fixed.
 - [N5070: four slips in an inventory passed `fleet plan`](N5070-inventory-slips-pass-the-plan.md)
 - [N5090: a loss silently dropped a text that another device had corrected](N5090-loss-drops-a-text-corrected-elsewhere.md)
 - [A catch-up said that no message was left](slices-hid-what-was-left.md)
+- [N6540: a second driver's copy brings a revoked device's mail without the revocation](N6540-second-driver-lacks-a-revocation.md)
+- [N6541: a late file shows a thief's mail under its owner's name](N6541-late-file-names-a-thief.md)
 
 ## Bugs of 0.5.0
 

@@ -82,3 +82,17 @@ A run of `0368a3a7`, with its builds cached, took 18 min 30 s. It failed one scr
 
 `.ci/quick` had skipped the simulator, where groups and links are tested, and the crates that depend on a changed one. It now runs both. A table in it names the suites for each crate, and nextest's profile `quick` leaves out the longest tests: 225 of the workers' 275 are left.
 Following Cargo's graph would be simpler, but every crate leads to the simulator, so every change would run all of it. Its five minutes are an estimate, and have not been timed on a quiet machine.
+
+## Four phases
+
+CI had refused two submissions, each for one script that could not set up. So steadiness now comes before speed: all that only computes runs first, then the untimed tests, then the timed ones, and last the lab. Simulations had run beside the timed tests, and scripts on the real disk beside the Rust tests.
+
+- The program `faketime` fails if a killed run with its process ID has left a semaphore. Scripts now preload the library through the kit, a lint forbids the program, and each script has its own `/dev/shm`.
+- The shared set-ups wait for a network until the script's alarm, and no longer for 30 to 90 s. A wait that follows a fault keeps its limit, since it is part of what is checked.
+- A failed script's files are kept.
+- The 160 scripts that showed the bugs after 0.7.0 are in `regressions/trials`, which CI leaves out. Each would add to the chance of a refusal, and most bugs have a simulated test.
+
+"The network did not settle" in `dns_name_never_tried` was not traced again. Its network has few shards, so N6016 is an unlikely cause, and [a clash of ports](what-failed-at-random.md) had reproduced those words.
+
+**A wrong guess.** A cold run of `b411abe9` was started beside seven developers' builds, in the hope that niceness would let it pass them. But niceness counts only within a session, and the idle class gives way to every other session. Its simulations took 28 minutes in place of 7.
+It was ended after 52 minutes, with no failure in the twelve stages that had finished. The 553 untimed scripts then all passed on `68e3f8e6`, at loads of up to 250.
