@@ -95,4 +95,4 @@ CI had refused two submissions, each for one script that could not set up. So st
 "The network did not settle" in `dns_name_never_tried` was not traced again. Its network has few shards, so N6016 is an unlikely cause, and [a clash of ports](what-failed-at-random.md) had reproduced those words.
 
 **A wrong guess.** A cold run of `b411abe9` was started beside seven developers' builds, in the hope that niceness would let it pass them. But niceness counts only within a session, and the idle class gives way to every other session. Its simulations took 28 minutes in place of 7.
-It was ended after 52 minutes, with no failure in the twelve stages that had finished. The 553 untimed scripts then all passed on `68e3f8e6`, at loads of up to 250.
+It was ended after an hour. The fourteen stages that had finished had all passed. The 553 untimed scripts then all passed on `68e3f8e6`, at loads of up to 250.
