@@ -153,6 +153,10 @@ fn every_node_changes_its_address_at_once() {
         let mut faults = status.lines().filter(|line| line.starts_with('!'));
         let has_answered = status.starts_with("Healthy") || status.starts_with("Degraded");
         if has_answered && faults.all(|fault| fault.contains("guard answers at its address for workers")) {
+            assert!(
+                status.starts_with("Degraded") || site.listed_address(4) == site.address(4, 1),
+                "{status}"
+            );
             break;
         }
         assert!(start.elapsed() < Duration::from_secs(60), "the nodes never found each other: {status}");

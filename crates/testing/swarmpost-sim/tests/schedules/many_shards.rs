@@ -130,18 +130,20 @@ fn mail_goes_on_while_a_member_is_killed_and_then_refilled() {
     swarm.keep_sending(seconds(20));
     swarm.world.wipe(member);
     swarm.world.start(member);
-    swarm.keep_sending(seconds(60));
+    swarm.keep_sending(seconds(120));
+    swarm.await_recovery(8);
+    swarm.world.audit();
 }
 
 #[test]
 fn mail_goes_on_while_a_sixth_member_stops_loses_its_votes_and_returns() {
-    let mut swarm = Swarm::new(6, 120, Policy::default()).on_slow_disks();
+    let mut swarm = Swarm::new(6, SHARDS, Policy::default()).on_slow_disks();
     let member = swarm.members[0];
     swarm.world.stop(member);
-    swarm.keep_sending(seconds(85));
+    swarm.keep_sending(seconds(100));
     swarm.world.power_cut(member);
     swarm.world.start(member);
-    swarm.keep_sending(seconds(40));
+    swarm.keep_sending(seconds(90));
     swarm.world.heal();
 }
 

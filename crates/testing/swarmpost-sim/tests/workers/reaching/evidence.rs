@@ -45,8 +45,8 @@ fn after_an_outage_behind_a_portal_queued_mail_leaves_within_fifteen_seconds() {
 }
 
 #[test]
-#[should_panic(expected = "left late")]
-fn open_n6013_after_an_outage_behind_a_box_that_hangs_up_queued_mail_leaves_within_fifteen_seconds() {
+#[should_panic(expected = "beyond 1 MB an hour")]
+fn open_n6013_behind_a_box_that_hangs_up_retries_keep_their_budget_and_mail_leaves_soon_after() {
     assert_that_mail_leaves_soon_after_a_box(&[], [0, 2, 4, 6]);
 }
 
