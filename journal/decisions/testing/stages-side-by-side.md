@@ -96,3 +96,5 @@ CI had refused two submissions, each for one script that could not set up. So st
 
 **A wrong guess.** A cold run of `b411abe9` was started beside seven developers' builds, in the hope that niceness would let it pass them. But niceness counts only within a session, and the idle class gives way to every other session. Its simulations took 28 minutes in place of 7.
 It was ended after an hour. The fourteen stages that had finished had all passed. The 553 untimed scripts then all passed on `68e3f8e6`, at loads of up to 250.
+
+Three runs with cached builds followed. The first was ended to take in a mended test. In the second, a new expected failure failed with other words than it expected. In the third, both browser stages found an error of the core that had no translation. That test needs no browser, and `.ci/quick` does not run it.

@@ -344,6 +344,7 @@ const ALL = [
   "telling its admins, or your other devices",
   "telling its members that the book has changed",
   "enrolling, revoking or signing devices out",
+  "with that file the staff list would take {percent}% of its room, so nothing has changed. Shorten the IDs, names and offices of the rows that are new or changed, or import fewer people",
   "shutting the revoked out of outsiders' groups, which waits until the network's map names your staff list. If that lasts, have the operator run {command}",
   "answering a roll call",
   "letting its posters check its guests",
